@@ -96,7 +96,7 @@ def test_a_job_record_of_another_version_is_refused_and_left_as_it_is(up, versio
     cluster.stop()
     path = cluster.run / "masters/m0/job.json"
     record = json.loads(path.read_text())
-    assert record.pop("version") == 3
+    assert record.pop("version") == 4
     del record["checksum"]
     text = json.dumps({"version": version, "shape": "new"} if version else record)
     path.write_text(text)
@@ -111,7 +111,7 @@ def test_a_job_record_of_another_version_in_etcd_is_refused_and_left_as_it_is(up
         cluster = up(2, "--etcd", etcd.url)
         cluster.epoch(0)
         cluster.stop()
-        assert json.loads(etcd.value("/record/job"))["version"] == 3
+        assert json.loads(etcd.value("/record/job"))["version"] == 4
         (key,) = (key for key in etcd.list_keys() if key.endswith("/record/job"))
         etcd.ctl("put", key, '{"version": 99}')
         assert "has version 99 of the record's format" in refusal(*cluster.nodes["m0"]["argv"])

@@ -10,7 +10,7 @@ use reshuffle_node::{
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::{GoalProgress, JobState, Order, Release, RoleInfo, Seal, Term, ToMaster, WorkerReport},
-    election::{Ballot, Proposal, Voter},
+    election::{Ballot, Proposal, Voided, Voter},
 };
 
 const W0: LinkId = LinkId(10);
@@ -89,10 +89,14 @@ fn a_blank_master_takes_a_sealed_copy_over_any_other_whichever_comes_first() {
 }
 
 #[test]
-fn a_blank_master_resumes_from_a_disk_that_has_no_seal_or_that_of_other_credentials() {
+fn at_an_operators_word_a_blank_master_resumes_from_a_disk_with_no_seal_or_that_of_other_credentials() {
     let (_, state, seal) = having_released(b"the key before");
     for seal in [seal, None] {
         let mut stage = blank_master(OURS);
+        stage.greet(LinkId(9), "w0", remembering(Some(state.clone()), seal));
+        (0..10).for_each(|_| stage.wait());
+        assert!(stage.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+        stage.say(LinkId(30), &ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true });
         stage.greet(W0, "w0", remembering(Some(state.clone()), seal));
         follow(&mut stage);
         assert_eq!((stage.status().leads, stage.status().epoch), (true, Some(3)));
@@ -138,9 +142,14 @@ fn a_made_up_term_leaves_room_to_count_on() {
     assert!(blank.status().leads && blank.status().term < 1 << 20);
 }
 
-/// A disk from 0.1.0 looks the same.
 #[test]
-#[ignore = "a known issue"]
+fn only_a_master_can_void_votes() {
+    let (mut standby, voided) = (blank_master(OURS), Voided(1, 5));
+    standby.say(LIAR, &ToMaster::AskStanding { voided: Some((config(1).spec.id(), voided, None)) });
+    assert_eq!(standby.standing_told_to(LIAR).voided, None);
+}
+
+#[test]
 fn a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery() {
     let (_, state, _) = having_released(OURS);
     let mut standby = blank_master(OURS);

@@ -2,9 +2,12 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::{Stage, WORKER, config, remembering};
 use reshuffle_node::LinkId;
-use reshuffle_wire::control::{JobState, Order, RoleInfo, Roster, ToMaster};
+use reshuffle_wire::{
+    control::{JobState, Order, RoleInfo, Roster, ToMaster},
+    election::Voter,
+};
 
 const FIRST: LinkId = LinkId(1);
 const SECOND: LinkId = LinkId(2);
@@ -58,4 +61,24 @@ fn the_second_takes_over_however_late_the_dead_firsts_heartbeats_come() {
     (0..20).for_each(|_| clash.say(FIRST, &ToMaster::Worker(Default::default())));
     (0..20).for_each(|_| clash.say(SECOND, &ToMaster::Worker(Default::default())));
     assert!(clash.orders_to(SECOND).any(|order| matches!(order, Order::Welcome { .. })));
+}
+
+#[test]
+fn one_that_was_turned_away_only_stands_in_until_one_comes_that_has_served_the_job() {
+    let turned_away = || Voter { was_turned_away: true, ..Voter::default() };
+    let served = || {
+        let roster = Roster { run: 1, ..Roster::first(config(1).members) };
+        remembering(Some(JobState::new(config(1).spec, roster, None)), None)
+    };
+    for (role, voter, takes_over) in [
+        (served(), Voter::default(), true),
+        (served(), turned_away(), false),
+        (WORKER, Voter::default(), false),
+    ] {
+        let mut stage = Stage::new(1, Default::default());
+        stage.greet_as(FIRST, "w0", served(), turned_away());
+        stage.say(FIRST, &ToMaster::Worker(Default::default()));
+        stage.greet_as(SECOND, "w0", role, voter);
+        assert_eq!(stage.orders_to(SECOND).any(|order| matches!(order, Order::Welcome { .. })), takes_over);
+    }
 }

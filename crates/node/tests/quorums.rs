@@ -6,15 +6,15 @@ mod common;
 
 use std::time::Duration;
 
-use common::{AnyLedger, Stage, WORKER, config, remembering};
+use common::{AnyLedger, Stage, WORKER, answered, config, remembering};
 use reshuffle_node::{
     LinkId,
     master::{MasterConfig, Record},
 };
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{GoalProgress, JobState, Order, Release, Roster, ToMaster, WorkerReport},
-    election::{Ballot, Proposal, ProposedRelease, Restart, RollCall, RoundId, Voter},
+    control::{GoalProgress, JobState, Order, Release, RoleInfo, Roster, ToMaster, WorkerReport},
+    election::{Ballot, Proposal, ProposedRelease, Restart, RollCall, RoundId, Voided, Voter},
 };
 
 const W0: LinkId = LinkId(10);
@@ -55,7 +55,11 @@ const RUN: u32 = 7;
 
 /// Of three workers, with one release.
 fn record() -> Record {
-    let members = Membership::numbered(3).unwrap();
+    record_of(3)
+}
+
+fn record_of(workers: usize) -> Record {
+    let members = Membership::numbered(workers).unwrap();
     let release = Release { serial: 1, epoch: 0, checkpoint: None, members: members.clone() };
     Record::new(
         1,
@@ -229,7 +233,7 @@ fn restarted_workers_are_a_quorum_only_once_the_masters_that_they_list_are_ruled
             (other(), None, true, true),
         ] {
             let mut stage = with_record(is_shared);
-            let roll_call = Some(RollCall { masters: 2, is_first: true, silent, ahead }.into());
+            let roll_call = Some(RollCall { silent, ahead, ..answered() }.into());
             for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
                 stage.greet_as(link, name, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
             }
@@ -469,8 +473,7 @@ fn no_master_begins_the_job_before_the_roll_is_called_or_if_another_is_further()
         {
             let mut stage = Stage::start(config(1), None, AnyLedger { is_shared });
             stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..Voter::default() });
-            let roll_call =
-                answers.map(|(silent, ahead)| RollCall { masters: 2, is_first: true, silent, ahead }.into());
+            let roll_call = answers.map(|(silent, ahead)| RollCall { silent, ahead, ..answered() }.into());
             stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
             stage.answer_polls(&[W0]);
             assert_eq!(stage.status().leads, leads);
@@ -513,50 +516,224 @@ fn a_forced_removal_does_not_split_a_job_whose_other_side_runs() {
     assert!(!(near.status().leads && far.status().leads));
 }
 
-/// To the standby, a job whose first master and `w0` are dead looks the same.
-#[test]
-#[ignore = "a known issue"]
-fn a_majority_of_replaced_processes_does_not_split_the_job() {
-    let voter = || Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) };
-    let (mut near, mut far, mut running) = (with_record(false), with_record(false), [W0, W1, W2]);
-    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
-        near.greet_as(link, name, WORKER, voter());
-    }
-    near.answer_polls(&running);
-    for (at, name, link) in [(1, "w1", RESTARTED), (2, "w2", LinkId(22))] {
-        running[at] = link;
-        send_heartbeats(&mut near, &[running[0], running[3 - at]], 20);
-        near.greet_as(link, name, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
-        near.answer_polls(&running);
-    }
-    let goes_on = near.status().leads && running.iter().all(|&link| link == W0 || is_caught_up(&near, link));
-
-    far.greet_as(W1, "w1", WORKER, voter());
-    far.greet_as(W2, "w2", WORKER, voter());
-    far.answer_polls(&[W1, W2]);
-    assert_eq!((goes_on, far.status().leads), (true, false));
+fn listing_two(voter: Voter) -> Voter {
+    Voter { knows_other_masters: true, ..voter }
 }
 
-/// The job has grown, and goes on at the second master. But a new one whose standby is not running looks the same.
+/// It leads these workers, which caught up in the term before.
+fn leading(workers: usize) -> Stage {
+    let mut stage = Stage::start(config(workers), Some(record_of(workers)), AnyLedger { is_shared: false });
+    (0..workers).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+    stage.answer_polls(&[W0, W1, W2][..workers]);
+    assert!(stage.status().leads);
+    stage
+}
+
+/// The process that has run since the first term comes, with what it has heard of others' restarts.
+fn come_as_before(stage: &mut Stage, number: usize, restarts: Vec<Restart>) {
+    let voter = Voter { promised: Ballot { term: 1, master: 9 }, restarts, ..caught_up_in(RUN, 1) };
+    stage.greet_as([W0, W1, W2][number], &format!("w{number}"), WORKER, listing_two(voter));
+}
+
+fn restarts_told_to(stage: &Stage, worker: LinkId) -> Vec<Restart> {
+    stage
+        .orders_to(worker)
+        .flat_map(|it| if let Order::Poll(poll) = it { poll.restarts } else { Vec::new() })
+        .collect()
+}
+
+/// Nobody that the old processes meet has heard of the new. To the standby, a job whose first master and `w0` are dead
+/// would look the same.
+#[test]
+fn a_majority_of_replaced_processes_does_not_split_the_job() {
+    let (mut near, mut far, running) = (leading(3), with_record(false), [W0, RESTARTED, LinkId(22)]);
+    send_heartbeats(&mut near, &[W0], 20);
+    near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
+    near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
+    near.report_roll_call(&running, RollCall { voided: 0, ..answered() });
+    near.answer_polls(&running);
+    assert!(!near.status().leads, "the standby has yet to save it");
+    let voided = near.probe(W0, &mut far);
+    near.report_roll_call(&running, RollCall { voided, ..answered() });
+    near.answer_polls(&running);
+    assert!(near.status().leads && running.iter().all(|&link| is_caught_up(&near, link)));
+
+    come_as_before(&mut far, 1, Vec::new());
+    come_as_before(&mut far, 2, Vec::new());
+    far.answer_polls(&[W1, W2]);
+    assert!(!far.status().leads);
+
+    // The new ones can elect it.
+    let promised = Ballot { term: near.status().term, master: 1 };
+    let caught_up_in = (RUN, RoundId(promised.term, 1, 9));
+    let voter = listing_two(Voter { promised, is_caught_up: true, caught_up_in, ..Voter::default() });
+    send_heartbeats(&mut far, &[W0], 20);
+    far.greet_as(running[1], "w1", WORKER, voter.clone());
+    far.greet_as(running[2], "w2", WORKER, voter);
+    far.answer_polls(&running[1..]);
+    assert!(far.status().leads);
+}
+
+/// The second to be replaced has voted in the round that replaced the first.
+#[test]
+fn a_majority_that_was_replaced_one_by_one_does_not_split_the_job() {
+    let (mut near, mut far) = (leading(3), with_record(false));
+    send_heartbeats(&mut near, &[W0, W2], 10);
+    near.greet_as(RESTARTED, "w1", WORKER, listing_two(Voter::default()));
+    near.answer_polls(&[W0, RESTARTED, W2]);
+    assert!(is_caught_up(&near, RESTARTED));
+
+    far.greet_as(
+        W1,
+        "w1",
+        WORKER,
+        listing_two(Voter { promised: Ballot { term: 2, master: 1 }, ..caught_up_in(RUN, 1) }),
+    );
+    come_as_before(&mut far, 2, restarts_told_to(&near, W2));
+    far.answer_polls(&[W1, W2]);
+    assert!(!far.status().leads);
+}
+
+/// If each side of a cut could make up its other half, both would lead.
+#[test]
+fn half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders() {
+    let seen = || Voter { promised: Ballot { term: 1, master: 9 }, ..Voter::default() };
+    let own = || remembering(Some(record_of(2).state), None);
+    let replaced = || vec![Restart("w1".into(), 77, RoundId(1, 9, 2))];
+    for (role, voter, restarts, voided, leads) in [
+        (own(), seen(), Vec::new(), None, true),
+        (WORKER, Voter::default(), Vec::new(), None, false),
+        (own(), Voter { promised: seen().promised, ..caught_up_in(RUN, 1) }, replaced(), None, false),
+        (own(), seen(), Vec::new(), Some(Voided(RUN, 1)), false),
+    ] {
+        let record = Record { term: 2, voided: Vec::from_iter(voided), ..record_of(2) };
+        let mut stage = Stage::start(config(2), Some(record), AnyLedger { is_shared: false });
+        let w0 =
+            Voter { is_caught_up: true, caught_up_in: (RUN, RoundId(2, 9, 1)), restarts, ..Voter::default() };
+        stage.greet_as(W0, "w0", WORKER, listing_two(w0));
+        stage.greet_as(W1, "w1", role, listing_two(voter));
+        stage.report_roll_call(&[W0, W1], silent_standby());
+        stage.answer_polls(&[W0, W1]);
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
+#[test]
+fn a_master_takes_a_term_above_those_that_the_others_have_answered_with() {
+    let mut stage = with_record(false);
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        stage.greet_as(link, name, WORKER, listing_two(Voter::default()));
+    }
+    stage.report_roll_call(&[W0, W1, W2], RollCall { term: 8, ..answered() });
+    stage.answer_polls(&[W0, W1, W2]);
+    assert_eq!((stage.status().leads, stage.status().term), (true, 9));
+}
+
+fn silent_standby() -> RollCall {
+    RollCall { silent: Some("m1".into()), ..answered() }
+}
+
+/// Whether it begins the job, with a blank `w0` that hears nothing from the standby.
+fn begins_without_the_standby(stage: &mut Stage) -> bool {
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(&[W0], silent_standby());
+    stage.answer_polls(&[W0]);
+    stage.status().leads
+}
+
+#[test]
+fn a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that_falls_silent() {
+    for is_shared in [false, true] {
+        let blank = || Stage::start(config(1), None, AnyLedger { is_shared });
+        let (mut by_answer, mut by_leaver, mut by_relay) = (blank(), blank(), blank());
+        by_answer.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+        by_answer.report_roll_call(&[W0], RollCall { ahead: Some("m1".into()), ..answered() });
+        by_answer.report_roll_call(&[W0], silent_standby());
+        by_leaver.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+        by_leaver.say(W0, &ToMaster::Leaving { term: 3 });
+        let seen = Voter { promised: Ballot { term: 3, master: 0 }, ..Voter::default() };
+        by_relay.greet_as(LinkId(40), "r0", RoleInfo::Relay { address: "r0".into() }, seen);
+        for stage in [&mut by_answer, &mut by_leaver, &mut by_relay] {
+            stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+            assert!(!begins_without_the_standby(stage));
+            send_heartbeats(stage, &[W0], 20);
+            assert!(stage.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+        }
+    }
+}
+
+#[test]
+fn a_new_job_begins_while_its_standby_is_not_running() {
+    assert!(begins_without_the_standby(&mut Stage::new(1, Default::default())));
+}
+
+/// The job has grown, and goes on at the second master. What is wiped has no state, so this is the test above
+/// message for message, and only one of the two can pass.
 #[test]
 #[ignore = "a known issue"]
 fn a_wiped_first_master_and_first_members_do_not_begin_the_job_again() {
-    let mut stage = Stage::new(1, Default::default());
-    stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..Voter::default() });
-    let roll_call =
-        Some(RollCall { masters: 2, is_first: true, silent: Some("m1".into()), ahead: None }.into());
-    stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
-    stage.answer_polls(&[W0]);
+    assert!(!begins_without_the_standby(&mut Stage::new(1, Default::default())));
+}
+
+/// Of a job of three that has shrunk to `w0`.
+fn shrunk() -> RoleInfo {
+    let mut state = record().state;
+    state.roster.members = Membership::numbered(1).unwrap();
+    state.release.as_mut().unwrap().members = state.roster.members.clone();
+    remembering(Some(state), None)
+}
+
+/// A job that has lost its record and its other disks looks the same, so an operator must say which it is.
+#[test]
+fn a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers() {
+    for is_new in [true, false] {
+        let mut stage = Stage::new(3, Default::default());
+        stage.greet(W1, "w1", WORKER);
+        stage.greet(W2, "w2", WORKER);
+        stage.greet(W0, "w0", shrunk());
+        send_heartbeats(&mut stage, &[W1, W2], 6);
+        assert_eq!((stage.status().epoch, stage.status().members.count()), (None, 3));
+        assert!(stage.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+        if !is_new {
+            stage.say(OPERATOR, &change(&[], &[], true));
+        }
+        stage.greet(RESTARTED, "w0", if is_new { WORKER } else { shrunk() });
+        let workers = if is_new { &[RESTARTED, W1, W2][..] } else { &[RESTARTED] };
+        stage.answer_polls(workers);
+        stage.answer_polls(workers);
+        assert_eq!((stage.status().leads, stage.status().members.count() as usize), (true, workers.len()));
+    }
+}
+
+#[test]
+fn blank_first_members_begin_no_job_while_another_worker_offers_one_that_began_with_them() {
+    let (mut stage, mut grown) = (Stage::new(3, Default::default()), record().state);
+    grown.roster.members = Membership::numbered(4).unwrap();
+    stage.greet(LinkId(13), "w3", remembering(Some(grown), None));
+    for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
+        stage.greet(link, name, WORKER);
+    }
+    stage.answer_polls(&[W0, W1, W2]);
     assert!(!stage.status().leads);
 }
 
-/// A job that has lost its record and its other disks looks the same.
+/// The members that a blank master of three has, once a worker of the shrunk job has come that has run throughout.
+fn members_after_a_running_worker() -> u32 {
+    let mut stage = Stage::new(3, Default::default());
+    stage.greet_as(W0, "w0", shrunk(), caught_up_in(RUN, 1));
+    stage.status().members.count()
+}
+
+#[test]
+fn a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker() {
+    assert_eq!(members_after_a_running_worker(), 1);
+}
+
+/// This is the test above message for message, and only one of the two can pass.
 #[test]
 #[ignore = "a known issue"]
-fn a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers() {
-    let mut stage = Stage::new(3, Default::default());
-    stage.greet(W0, "w0", remembering(Some(record().state), None));
-    assert_eq!(stage.status().epoch, None);
+fn a_new_job_does_not_resume_one_whose_worker_was_left_running() {
+    assert_eq!(members_after_a_running_worker(), 3);
 }
 
 #[test]
@@ -564,7 +741,7 @@ fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_
     for force in [false, true] {
         let mut stage = with_record(false);
         stage.greet_as(W0, "w0", WORKER, Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) });
-        let roll_call = Some(RollCall { masters: 2, is_first: true, silent: None, ahead: None }.into());
+        let roll_call = Some(answered().into());
         stage.say(W0, &ToMaster::Worker(WorkerReport { roll_call, ..Default::default() }));
         stage.answer_polls(&[W0]);
         stage.say(OPERATOR, &change(&[], &["w1", "w2"], force));

@@ -56,8 +56,11 @@ pub fn ask_among(
     if let ToMaster::AskStatus = request {
         return Ok(status);
     }
-    // A standby would take the change, and the job never hear of it.
+    // A standby would take the change, and the job never hear of it. But one that turns workers away may ask for
+    // an operator's word, which changes nothing.
+    let is_only_a_word = matches!(request, ToMaster::ChangeMembers { add, remove, force: true } if add.is_empty() && remove.is_empty());
     if masters.len() > 1
+        && !is_only_a_word
         && !status.leads
         && status.workers.iter().all(|worker| worker.presence != Presence::Live)
     {

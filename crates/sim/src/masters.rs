@@ -51,7 +51,7 @@ impl World {
     /// As a [`Standby`](reshuffle_node::master::Standby) does, that has no copy of the record.
     pub fn answer_as_standby(&mut self, end: End, packet: Packet) {
         let Packet::Message(body) = packet else { return };
-        if let Ok(ToMaster::AskStanding) = message::decode(&body) {
+        if let Ok(ToMaster::AskStanding { .. }) = message::decode(&body) {
             let order = Order::Standing(self.scenario.master_config(end.host, 0).standing_by(None));
             let answer = message::encode(&FromMaster { term: 0, order }).slice(LENGTH_BYTES..);
             self.transmit(end.other(), Packet::Message(answer));

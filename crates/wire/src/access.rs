@@ -127,7 +127,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Pong { .. }
         | ToMaster::AskLaunch { .. }
         | ToMaster::Vote { .. } => ACT_AS_WORKER,
-        ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
+        ToMaster::AskStanding { .. } | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) | ToMaster::NextPage => {
             ACT_AS_SENDER
         }

@@ -9,12 +9,13 @@
 use std::{ops::Range, time::Duration};
 
 use reshuffle_plan::{
-    Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
+    Checkpoint, CheckpointId, DiskLimit, Epoch, JobId, JobSpec, Membership, Needs, Pace, Portion, Stream,
+    WorkerIx,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    election::{Poll, RollCall, Standing, Voter},
+    election::{Poll, RollCall, Standing, Voided, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
     status::{LaunchReport, Status},
@@ -107,8 +108,9 @@ pub enum ToMaster {
     CannotUseRate,
     /// A worker's answer to a `Poll`.
     Vote { round: u64 },
-    /// From a node that looks for a better master. Answered by `Standing`.
-    AskStanding,
+    /// From a node that looks for a better master. It passes on what its present one has voided, and in which job.
+    /// Answered by `Standing`.
+    AskStanding { voided: Option<(JobId, Voided, Option<Seal>)> },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
     AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
@@ -334,6 +336,8 @@ pub enum Order {
 
     /// To an operator: the change may last or not, for this reason. It can be asked for again.
     Unconfirmed(String),
+    /// To a worker that is about to be turned away: another process has its name.
+    NameIsTaken,
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that

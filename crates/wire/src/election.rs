@@ -72,6 +72,9 @@ pub struct Voter {
     pub fresh_start: Option<FreshStart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
+    /// It has found its name taken, and has voted for no release since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_turned_away: bool,
 }
 
 /// A poll's ballot and round. Of two, the greater is the later.
@@ -88,8 +91,13 @@ pub struct Restart(pub String, pub Incarnation, pub RoundId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FreshStart(pub RoundId, pub RunId);
 
+/// No process that caught up in this run, in this term or before, has a vote. Others have taken so many names at once
+/// that no worker can be relied on to tell of it, so the masters keep this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voided(pub RunId, pub Term);
+
 /// What a worker has lately heard from the other masters that it lists.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RollCall {
     /// How many it lists, with the one that it tells.
     pub masters: u32,
@@ -99,6 +107,10 @@ pub struct RollCall {
     pub silent: Option<String>,
     /// The address of one that has a quorum, or knows of a later release or change of membership.
     pub ahead: Option<String>,
+    /// The highest that any of them has claimed, or has voided votes up to.
+    pub term: Term,
+    /// All that have answered have saved that votes are [void](Voided) up to this term.
+    pub voided: Term,
 }
 
 /// Asks a worker to promise the order's term, and to accept the proposal if there is one.
@@ -133,6 +145,9 @@ pub struct Standing {
     /// [Of its roster](crate::job_state::Roster::signed_off).
     #[serde(default)]
     pub signed_off: (Term, u64),
+    /// In its own run. In answer to a node that has passed one on, in that one's run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voided: Option<(Voided, Option<Seal>)>,
     pub ballot: Ballot,
 }
 

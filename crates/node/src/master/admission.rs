@@ -48,8 +48,9 @@ impl Master {
                 }
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
-            ToMaster::AskStanding => {
-                self.answer_and_close(now, link, Order::Standing(self.standing(now)), out)
+            ToMaster::AskStanding { voided } => {
+                let standing = self.answer_the_roll(now, voided, out);
+                self.answer_and_close(now, link, Order::Standing(standing), out)
             }
             ToMaster::AskLaunch { launch, worker, has_ended } => {
                 let report = self.report_on_launch(now, launch, worker, has_ended);
@@ -82,7 +83,7 @@ impl Master {
     /// The answer for a node that cannot be admitted.
     /// A node that has worked for another job may be right and this master wrong, so it is not made to exit.
     fn objection_to(&mut self, now: Time, hello: &Hello, out: &mut Outbox) -> Option<Order> {
-        let Hello { term_seen, name, role, .. } = hello;
+        let Hello { term_seen, name, role, voter, .. } = hello;
         if let Err(error) = Membership::check_name(name) {
             return Some(Order::Refused(error.to_string()));
         }
@@ -106,7 +107,7 @@ impl Master {
             }
             RoleInfo::Worker { remembered, seal, launch, .. } => {
                 self.objection_to_launch(now, name, *launch, remembered.as_ref()).or_else(|| {
-                    self.objection_to_copy(now, name, &self.examine(remembered.as_ref()?, *seal), out)
+                    self.objection_to_copy(now, name, &self.examine(remembered.as_ref()?, *seal, voter), out)
                 })
             }
             _ => None,
@@ -118,7 +119,7 @@ impl Master {
         let kind = match role {
             RoleInfo::Worker { disk, remembered, seal, .. } => {
                 let knows_the_job = remembered.is_some();
-                let copy = remembered.as_ref().map(|state| self.examine(state, seal));
+                let copy = remembered.as_ref().map(|state| self.examine(state, seal, &voter));
                 self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
                 self.observe_term(now, term_seen);
                 // It would refuse every order.
@@ -129,7 +130,9 @@ impl Master {
                 if let Some(copy) = copy {
                     self.restore_if_later(now, &name, &copy, term_seen, out);
                 }
-                let votes = Votes::of(&voter);
+                let mut votes = Votes::of(&voter);
+                votes.may_have_a_twin =
+                    !self.ledger.is_shared() && (!knows_the_job || term_seen <= self.voided_term());
                 self.merge_votes(voter);
                 let applicant = Applicant { name, incarnation, disk, knows_the_job, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);

@@ -8,7 +8,7 @@ use reshuffle_wire::{
         GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
         WorkerReport,
     },
-    election::{Ballot, RoundId, Voter},
+    election::{Ballot, RoundId, Voided, Voter},
     frame::Incarnation,
     status::Presence,
 };
@@ -92,6 +92,10 @@ pub struct Votes {
     pub knows_other_masters: bool,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,
+    /// The last process to vote under its name may have had another folder, and so may still run.
+    pub may_have_a_twin: bool,
+    /// As [`Voter::was_turned_away`].
+    pub was_turned_away: bool,
     /// The last rounds in which it was polled, and has answered.
     pub polled: u64,
     pub answered: u64,
@@ -100,7 +104,8 @@ pub struct Votes {
 impl Votes {
     pub fn of(voter: &Voter) -> Self {
         let caught_up_in = voter.is_caught_up.then_some(voter.caught_up_in);
-        Self { caught_up_in, knows_other_masters: voter.knows_other_masters, ..Self::default() }
+        let Voter { knows_other_masters, was_turned_away, .. } = *voter;
+        Self { caught_up_in, knows_other_masters, was_turned_away, ..Self::default() }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -117,8 +122,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run and sign-off, and its progress if it lacks a quorum.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Progress>);
+/// A standing's ballot, run, sign-off and voided votes, and its progress if it lacks a quorum.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<Progress>);
 
 /// What a link has carried so far.
 #[derive(Default)]

@@ -131,6 +131,7 @@ impl Master {
 
     fn is_quorum(&self, counts: impl Fn(&WorkerSlot) -> bool) -> bool {
         self.pending_launch().is_none()
+            && self.doubtful_copy.is_none()
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
@@ -145,6 +146,7 @@ impl Master {
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
+            voided: self.sealed_void(self.record.state.roster.run),
             ballot: self.ballot(),
         }
     }
@@ -232,11 +234,13 @@ impl Master {
         let run = self.record.state.run();
         for (name, slot) in &mut self.workers {
             let successor = self.election.restarts.get(name).filter(|it| Some(it.1) != slot.incarnation);
-            slot.votes.caught_up_in.take_if(|(theirs, round)| {
+            let outdated = slot.votes.caught_up_in.take_if(|(theirs, round)| {
                 run.is_some_and(|run| run != *theirs)
                     || successor.is_some_and(|it| it.2 > *round)
                     || self.election.fresh_start.is_some_and(|it| it.1 == *theirs && it.0 > *round)
+                    || self.record.voided_in(*theirs).is_some_and(|it| it.1 >= round.0)
             });
+            slot.votes.may_have_a_twin |= outdated.is_some() && !self.ledger.is_shared();
         }
     }
 
@@ -293,7 +297,7 @@ impl Master {
             self.deposed = true;
             return out.fail(line);
         }
-        self.election.highest_term += 1;
+        self.election.highest_term = self.election.highest_term.max(self.voided_term()) + 1;
         self.record.term = self.election.highest_term;
         if self.record.term > 1 {
             self.record.note(now, format!("a master took over in term {}", self.record.term));
@@ -330,6 +334,7 @@ impl Master {
                 if let Some(release) = release {
                     self.release(now, release, out);
                     self.restate_proposal(None);
+                    self.workers.values_mut().for_each(|slot| slot.votes.was_turned_away = false);
                 }
                 self.election.enter(Phase::Leading, RoundState::Closed);
                 self.election.confirmed = Some((number, began));

@@ -47,7 +47,9 @@ impl Master {
         let overdue: Vec<_> =
             self.members().filter(|(_, slot)| is_overdue(slot)).map(|(name, _)| name.clone()).collect();
         let hears_majority = self.hears_majority(now);
-        let objection = if hears_majority {
+        let objection = if let Some(doubt) = &self.doubtful_copy {
+            Some(doubt.line.clone())
+        } else if hears_majority {
             self.lack_of_disk(&overdue)
         } else {
             (self.has_waited_long(now) && !self.is_idle_standby()).then(|| self.advice_without_quorum(now))
@@ -103,6 +105,9 @@ impl Master {
 
     /// Why nothing is released or evicted, and the command that would let the job go on.
     pub(super) fn advice_without_quorum(&self, now: Time) -> String {
+        if let Some(doubt) = &self.doubtful_copy {
+            return doubt.line.clone();
+        }
         let members = self.record.state.roster.members.names();
         let missing: BTreeSet<_> =
             members.iter().chain(self.electorate.required()).filter(|name| !self.hears(now, name)).collect();

@@ -69,6 +69,7 @@ use self::{
     outage::TotalOutage,
     quorum::Electorate,
     relay_rates::RelayRates,
+    restore::DoubtfulCopy,
     roster::PendingChange,
 };
 pub use self::{
@@ -134,6 +135,12 @@ pub struct Master {
     gathering_until: Option<Time>,
     /// Workers that were turned away for remembering another run of the job, and when last.
     of_other_runs: BTreeMap<String, (RunId, Time)>,
+    /// Nothing is decided while there is one.
+    doubtful_copy: Option<DoubtfulCopy>,
+    /// An operator has said to.
+    takes_doubtful_copies: bool,
+    /// Another master has answered a roll call that it is further.
+    has_heard_of_more: bool,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
     /// By the operator's link.
@@ -206,6 +213,9 @@ impl Master {
             accounts: Accounts::default(),
             gathering_until: Some(now + GATHER_FOR),
             of_other_runs: BTreeMap::new(),
+            doubtful_copy: None,
+            takes_doubtful_copies: false,
+            has_heard_of_more: false,
             deferred: Vec::new(),
             unconfirmed: BTreeMap::new(),
             deposed: false,
@@ -267,6 +277,7 @@ impl Master {
         }
         (self.decided_at, self.has_news) = (now, false);
         self.watch_for_silence(now, out);
+        self.review_doubt(now);
         self.launch_if_all_have_come(now, out);
         let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
         self.gathering_until.take_if(|until| now >= *until || all_have_reported);

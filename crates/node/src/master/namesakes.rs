@@ -18,6 +18,8 @@ pub const CONTESTED: &str =
 
 impl Master {
     /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
+    ///
+    /// A holder that was once turned away has only stood in, so it makes way for one that has served the job.
     pub(super) fn admit_or_challenge(
         &mut self,
         now: Time,
@@ -26,7 +28,10 @@ impl Master {
         out: &mut Outbox,
     ) {
         let slot = self.workers.get(&applicant.name);
-        let holder = slot.filter(|slot| slot.incarnation != Some(applicant.incarnation));
+        let comes_back = applicant.knows_the_job && !applicant.votes.was_turned_away;
+        let holder = slot.filter(|slot| {
+            slot.incarnation != Some(applicant.incarnation) && !(comes_back && slot.votes.was_turned_away)
+        });
         if let Some(holder) = holder.and_then(|holder| holder.link) {
             self.order(holder, Order::Ping { number: link.0 }, out);
             self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
@@ -95,6 +100,7 @@ impl Master {
             self.record.note(now, format!("worker {name}: {CONTESTED}"));
         }
         let line = format!("another process has the name {name} there; stop the wrong one");
+        self.order(link, Order::NameIsTaken, out);
         self.answer_and_close(now, link, Order::WrongJob(line), out);
     }
 

@@ -53,8 +53,8 @@ impl Master {
     pub(super) fn announce_standing(&mut self, now: Time, out: &mut Outbox) {
         let (standing, mut links) = (self.standing(now), Vec::new());
         // Workers see each release anyway, so a quorum's serial is not worth a message of its own.
-        let Standing { ballot, run, progress, signed_off, has_quorum, .. } = standing;
-        let gist = (ballot, run, signed_off, (!has_quorum).then_some(progress));
+        let Standing { ballot, run, progress, signed_off, voided, has_quorum, .. } = standing;
+        let gist = (ballot, run, signed_off, voided.map(|it| it.0), (!has_quorum).then_some(progress));
         for (link, told) in self.links_told() {
             if told.standing.replace(gist) != Some(gist) {
                 links.push(link);

@@ -73,9 +73,13 @@ impl Electorate {
         if required.clone().count() < self.required.len() {
             return false;
         }
-        // Half of all the voters have one in common with every majority that there has been.
+        // Half of all the voters have one in common with every majority that there has been. But they need have
+        // none with another half, which twins of the rest could make up.
         let caught_up = required.clone().filter(|slot| slot.votes.is_caught_up()).count();
-        self.is_whole() && caught_up * 2 >= self.voters.len()
+        let has_twins = required.clone().any(|WorkerSlot { votes, .. }| {
+            votes.may_have_a_twin && !votes.is_caught_up() && !votes.rules_out_other_masters()
+        });
+        self.is_whole() && caught_up * 2 >= self.voters.len() && !has_twins
             || required.all(|slot| {
                 slot.votes.rules_out_other_masters()
                     || witness == Witness::Ledger && slot.votes.is_caught_up()

@@ -2,7 +2,8 @@
 
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::{JobState, LaunchId, LinkSettings, Seal, Term},
+    control::{JobState, LaunchId, LinkSettings, RunId, Seal, Term},
+    election::Voided,
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::{Exit, Time};
 /// The record's file is rewritten whole at every release.
 const KEPT_EPOCHS: usize = 2000;
 const KEPT_EVENTS: usize = 200;
+/// A blank standby cannot tell which run it will have to take over.
+const KEPT_RUNS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -23,6 +26,9 @@ pub struct Record {
     /// Names the credentials under which a quorum has vouched for it. Under those, only sealed copies count.
     #[serde(default)]
     pub sealed_under: Option<Seal>,
+    /// At most one for each run, the latest last.
+    #[serde(default)]
+    pub voided: Vec<Voided>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
@@ -48,8 +54,8 @@ pub trait Ledger {
 impl Record {
     /// With no figures and no events.
     pub fn new(term: Term, state: JobState) -> Self {
-        let (is_in_doubt, sealed_under, link, corpus, epochs, events) = Default::default();
-        Self { term, state, is_in_doubt, sealed_under, link, corpus, epochs, events }
+        let (is_in_doubt, sealed_under, voided, link, corpus, epochs, events) = Default::default();
+        Self { term, state, is_in_doubt, sealed_under, voided, link, corpus, epochs, events }
     }
 
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
@@ -71,6 +77,16 @@ impl Record {
             ));
         }
         Ok(())
+    }
+
+    pub(super) fn voided_in(&self, run: RunId) -> Option<Voided> {
+        self.voided.iter().copied().find(|voided| voided.0 == run)
+    }
+
+    pub(super) fn void(&mut self, voided: Voided) {
+        self.voided.retain(|known| known.0 != voided.0);
+        self.voided.push(voided);
+        self.voided.drain(..self.voided.len().saturating_sub(KEPT_RUNS));
     }
 
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {

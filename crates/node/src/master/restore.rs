@@ -2,12 +2,13 @@
 //!
 //! A worker knows more than the record if that was lost or put back from a copy, or if another master has led
 //! since. But its folder may also be left over from an earlier run with the same corpus and settings, and its
-//! word may be made up.
+//! word may be made up. Where a master cannot tell, it turns the worker away and decides nothing until an operator has.
 
 use std::time::Duration;
 
 use reshuffle_wire::{
     control::{JobState, Order, Progress, Seal, Term},
+    election::Voter,
     status::EventKind,
 };
 
@@ -24,19 +25,35 @@ pub struct WorkersCopy<'a> {
     is_sealed: bool,
     /// The term of that seal, or 0.
     pub proven_term: Term,
+    /// Its process has had a vote, so this is no folder that was left behind.
+    is_in_use: bool,
+}
+
+/// A copy that may be the job's record, or may not.
+pub struct DoubtfulCopy {
+    worker: String,
+    /// What it says, and what an operator can do.
+    pub line: String,
+    offered_at: Time,
 }
 
 impl Master {
-    pub(super) fn examine<'a>(&self, state: &'a JobState, seal: Option<(Term, Seal)>) -> WorkersCopy<'a> {
+    pub(super) fn examine<'a>(
+        &self,
+        state: &'a JobState,
+        seal: Option<(Term, Seal)>,
+        voter: &Voter,
+    ) -> WorkersCopy<'a> {
         let is_sealed = self.sealer.accepts_state(state, seal);
         let proven_term = seal.filter(|_| is_sealed).map_or(0, |(term, _)| term);
-        WorkersCopy { state, is_sealed, proven_term }
+        WorkersCopy { state, is_sealed, proven_term, is_in_use: voter.is_caught_up }
     }
 
-    /// Disks from 0.1.0, or from before the credentials were replaced, have no seal that holds. They are believed
-    /// until a quorum or a sealed copy has vouched for the record.
+    /// Disks from 0.1.0, or from before the credentials were replaced, have no seal that holds. They are believed at
+    /// the word of an operator or a launch, until a quorum or a sealed copy has vouched for the record.
     fn believes(&self, copy: &WorkersCopy) -> bool {
-        is_plausible(copy.state) && (copy.is_sealed || !self.is_sealed())
+        let has_the_word = self.takes_doubtful_copies || self.pending_launch().is_some();
+        is_plausible(copy.state) && (copy.is_sealed || !self.is_sealed() && has_the_word)
     }
 
     /// The answer for a worker whose copy can neither replace the record nor be replaced by it.
@@ -47,23 +64,50 @@ impl Master {
         copy: &WorkersCopy,
         out: &mut Outbox,
     ) -> Option<Order> {
-        let line = self.objection_to_run(now, name, copy, out).or_else(|| {
-            let is_ahead =
-                copy.state.release.is_some() && copy.state.progress() > self.record.state.progress();
-            (is_ahead && !self.believes(copy)).then(|| {
+        let (theirs, ours) = (copy.state, &self.record.state);
+        let line = if self.believes(copy) {
+            self.objection_to_run(now, name, copy, out)
+        } else if theirs.release.is_none() {
+            None
+        } else if !self.is_sealed() && is_plausible(theirs) && theirs.key() > ours.key() {
+            let what = "has no seal of these credentials, so it is from 0.1.0, from before they were replaced, or made up";
+            Some(self.doubt(now, name, theirs, what))
+        } else {
+            let is_ahead = theirs.progress() > ours.progress();
+            self.objection_to_run(now, name, copy, out).or(is_ahead.then(|| {
                 format!(
                     "worker {name} remembers a release that no master with these credentials has made; \
                      give it an empty --dir"
                 )
-            })
-        });
+            }))
+        };
         line.map(Order::WrongJob)
+    }
+
+    fn doubt(&mut self, now: Time, name: &str, copy: &JobState, what: &str) -> String {
+        let line = format!(
+            "the folder of worker {name}, {}, {what}; give the worker an empty --dir, or go on from that folder by \
+             `reshuffle members RUN keep --force`",
+            summary(copy)
+        );
+        self.doubtful_copy = Some(DoubtfulCopy { worker: name.into(), line: line.clone(), offered_at: now });
+        line
+    }
+
+    /// Ends the doubt once that worker has come with another folder, or has stopped calling.
+    pub(super) fn review_doubt(&mut self, now: Time) {
+        self.doubtful_copy.take_if(|doubt| {
+            let slot = self.workers.get(&doubt.worker).filter(|slot| slot.link.is_some());
+            slot.is_some_and(|slot| slot.told.hello_at > doubt.offered_at)
+                || now >= doubt.offered_at + CALLS_AGAIN_WITHIN
+        });
     }
 
     /// Objects to a worker of another run, whose releases would pass for later ones of this run.
     ///
-    /// A master with no release takes the run of the first worker that fits the members that it was given. That
-    /// too may be a leftover, so until it has released an epoch it changes to the run that more workers remember.
+    /// A master with no release takes the run of the first worker that fits the members that it was given. If that
+    /// would change the members, the worker must have run throughout, or most must bring that run, or an operator say
+    /// so. That too may be a leftover, so until it has released an epoch it changes to the run that more workers remember.
     fn objection_to_run(
         &mut self,
         now: Time,
@@ -79,28 +123,28 @@ impl Master {
             return None;
         }
         let is_harmless = theirs.release.is_none() && theirs.key() <= ours.key();
-        if is_harmless || ours.release.is_none() && self.fits_given_members(theirs) {
+        let may_be_ours = ours.release.is_none() && self.fits_given_members(theirs);
+        let is_vouched_for = copy.is_in_use || self.takes_doubtful_copies;
+        if is_harmless || may_be_ours && (is_vouched_for || self.has_only_given_members(theirs)) {
             return None;
         }
-        let place = |state: &JobState| match &state.release {
-            Some(release) => format!("at epoch {}", release.epoch),
-            None => "before its first epoch".into(),
+        let line = if may_be_ours && self.believes(copy) {
+            self.doubt(now, name, theirs, "may be left from another run of this job")
+        } else {
+            format!(
+                "the folder of worker {name} belongs to another run of this job, {}, than the master's, {}; give \
+                 whichever is left over an empty --dir, or the master the right --workers",
+                summary(theirs),
+                summary(ours),
+            )
         };
-        let line = format!(
-            "the folder of worker {name} belongs to another run of this job, {} with {}, than the master's, {} \
-             with {}; give whichever is left over an empty --dir, or the master the right --workers",
-            place(theirs),
-            some_of(theirs.roster.members.names().iter()),
-            place(ours),
-            some_of(ours.roster.members.names().iter()),
-        );
         if !self.record.epochs.is_empty() || self.hears_quorum(now) || !self.believes(copy) {
             return Some(line);
         }
         self.of_other_runs.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
         self.of_other_runs.insert(name.into(), (run, now));
         let with_theirs = self.of_other_runs.values().filter(|(other, _)| *other == run).count();
-        let is_outvoted = if ours.release.is_some() {
+        let is_outvoted = if self.record.state.release.is_some() {
             let remembers = |slot: &WorkerSlot| slot.report.as_ref().is_none_or(|it| it.release_serial > 0);
             let with_ours = self.workers.values().filter(|slot| slot.is_live(now) && remembers(slot)).count();
             theirs.release.is_some() && with_theirs > with_ours
@@ -120,6 +164,13 @@ impl Master {
         state.roster.may_have_begun_with(given)
             || state.roster.members == *given
             || state.release.as_ref().is_some_and(|release| release.members == *given)
+    }
+
+    /// If so, it gives every worker the slices that a new job would.
+    fn has_only_given_members(&self, state: &JobState) -> bool {
+        let given = &self.given_members;
+        state.roster.members == *given
+            && state.release.as_ref().is_none_or(|release| release.members == *given)
     }
 
     fn change_run(&mut self, now: Time, name: &str, copy: &WorkersCopy, out: &mut Outbox) {
@@ -172,6 +223,7 @@ impl Master {
     }
 
     fn restore(&mut self, now: Time, name: &str, restored: JobState, out: &mut Outbox) {
+        self.doubtful_copy = None;
         let state = &mut self.record.state;
         let has_other_members = state.roster.members != restored.roster.members;
         (state.roster, state.release, state.jump) = (restored.roster, restored.release, restored.jump);
@@ -199,6 +251,14 @@ impl Master {
         for link in welcomed.collect::<Vec<_>>() {
             self.hang_up(now, link, out);
         }
+    }
+}
+
+fn summary(state: &JobState) -> String {
+    let members = some_of(state.roster.members.names().iter());
+    match &state.release {
+        Some(release) => format!("at epoch {} with {members}", release.epoch),
+        None => format!("before its first epoch with {members}"),
     }
 }
 

@@ -4,12 +4,19 @@
 //! speak for the rest. Either is a quorum only once every master that they list has answered them, or an operator
 //! has said that the silent ones are stopped. The workers that are connected at that moment are *cleared*: for as
 //! long as they stay, they can have voted nowhere else.
+//!
+//! The processes that they replace may only be frozen, and be a majority at a standby later. So with no shared ledger,
+//! every master that answers must first have saved that all votes so far are [void](Voided).
 
 use std::time::Duration;
 
-use reshuffle_wire::election::RollCall;
+use reshuffle_plan::JobId;
+use reshuffle_wire::{
+    control::{RunId, Seal, Term},
+    election::{RollCall, Standing, Voided},
+};
 
-use super::{Master, callers::clipped, quorum::Witness};
+use super::{Master, callers::clipped, election::MAX_COUNT, quorum::Witness};
 use crate::{Action, Exit, Outbox, Time, machine::ms};
 
 /// Time enough for a worker that knows as much as the standby to come.
@@ -20,8 +27,12 @@ impl Master {
         if self.hears_quorum(now) {
             return;
         }
+        self.observe_term(now, self.roll_calls(now).map(|(call, _)| call.term).max().unwrap_or(0));
+        self.has_heard_of_more |= self.master_ahead(now).is_some();
         if self.may_found_the_job(now) || self.other_masters_are_no_further(now) {
-            self.clear_workers(true);
+            if self.void_earlier_votes(now, out) {
+                self.clear_workers(true);
+            }
         } else if self.ledger.is_shared()
             && let Some((address, since)) = self.master_ahead(now)
             && now >= since + MAKE_WAY_AFTER
@@ -30,6 +41,57 @@ impl Master {
             let cause = format!("the standby at {address} has a later record than etcd");
             out.actions.push(Action::Exit(Exit::Deposed(cause)));
         }
+    }
+
+    /// Once all the workers are here that the job is to go on with. Returns whether the other masters know of it.
+    fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
+        let term = self.election.highest_term().max(self.voided_term());
+        if self.ledger.is_shared() || term == 0 {
+            return true;
+        }
+        if !self.electorate.required().iter().all(|name| self.hears(now, name)) {
+            return false;
+        }
+        self.void(Voided(self.record.state.roster.run, term), out);
+        self.roll_calls(now).all(|(call, _)| call.voided >= term)
+    }
+
+    fn void(&mut self, voided @ Voided(run, term): Voided, out: &mut Outbox) {
+        if self.record.voided_in(run).is_some_and(|known| known.1 >= term) {
+            return;
+        }
+        self.record.void(voided);
+        self.save(out);
+        self.review_catch_ups();
+        if run == self.record.state.roster.run && term >= self.record.term {
+            self.election.resign();
+        }
+    }
+
+    /// Up to which term the votes of this run are void.
+    pub(super) fn voided_term(&self) -> Term {
+        self.record.voided_in(self.record.state.roster.run).map_or(0, |voided| voided.1)
+    }
+
+    /// The answer for a node of another master. One with a quorum voids nothing: the asker then waits.
+    pub(super) fn answer_the_roll(
+        &mut self,
+        now: Time,
+        voided: Option<(JobId, Voided, Option<Seal>)>,
+        out: &mut Outbox,
+    ) -> Standing {
+        let is_sound = |&(job, voided, seal): &(_, Voided, _)| {
+            job == self.job && voided.1 < MAX_COUNT && self.sealer.accepts_void(job, voided, seal)
+        };
+        let Some((_, voided, _)) = voided.filter(is_sound) else { return self.standing(now) };
+        if !self.hears_quorum(now) {
+            self.void(voided, out);
+        }
+        Standing { voided: self.sealed_void(voided.0), ..self.standing(now) }
+    }
+
+    pub(super) fn sealed_void(&self, run: RunId) -> Option<(Voided, Option<Seal>)> {
+        self.record.voided_in(run).map(|voided| (voided, self.sealer.seal_void(self.job, voided)))
     }
 
     pub(super) fn clear_workers(&mut self, is_cleared: bool) {
@@ -45,13 +107,15 @@ impl Master {
     }
 
     /// A new job must start while its standbys are not running. So one master may begin it without them: the one
-    /// that the workers list first, or that etcd or a launch has chosen. But those that do answer are heeded.
+    /// that the workers list first, or that etcd or a launch has chosen. But those that do answer are heeded,
+    /// also after they have fallen silent, and so is any node that has had another master.
     fn may_found_the_job(&self, now: Time) -> bool {
         let state = &self.record.state;
-        let is_chosen = self.ledger.is_shared() || state.roster.launch.id > 0;
+        let is_first = self.ledger.is_shared() || self.roll_calls(now).any(|(call, _)| call.is_first);
+        let may_have_begun = self.is_superseded() || self.has_heard_of_more;
         state.release_since_launch().is_none()
             && self.electorate.is_whole()
-            && (is_chosen || self.roll_calls(now).any(|(call, _)| call.is_first))
+            && (state.roster.launch.id > 0 || is_first && !may_have_begun)
             && self.none_has_answered_that_it_is_further(now)
     }
 

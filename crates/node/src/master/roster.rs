@@ -98,6 +98,7 @@ impl Master {
             self.withdraw_outdated_proposal();
         }
         if force {
+            self.takes_doubtful_copies |= self.doubtful_copy.is_some();
             self.clear_workers(true);
         }
         Ok(())

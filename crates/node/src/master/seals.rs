@@ -6,7 +6,7 @@
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{JobState, Seal, Term},
-    election::Proposal,
+    election::{Proposal, Voided},
 };
 use serde::Serialize;
 
@@ -32,6 +32,14 @@ impl Sealer {
 
     pub(super) fn seal_proposal(&self, job: JobId, proposal: &Proposal) -> Option<Seal> {
         self.seal(&("proposal", job, proposal))
+    }
+
+    pub(super) fn seal_void(&self, job: JobId, voided: Voided) -> Option<Seal> {
+        self.seal(&("void", job, voided))
+    }
+
+    pub(super) fn accepts_void(&self, job: JobId, voided: Voided, seal: Option<Seal>) -> bool {
+        self.key.is_none() || self.seal_void(job, voided) == seal
     }
 
     pub(super) fn accepts_state(&self, state: &JobState, seal: Option<(Term, Seal)>) -> bool {

@@ -25,6 +25,7 @@ impl MasterConfig {
             has_settled_workers: false,
             progress: copy.map(|copy| copy.state.progress()).unwrap_or_default(),
             signed_off: copy.map(|copy| copy.state.roster.signed_off()).unwrap_or_default(),
+            voided: None,
             ballot: Ballot { term: 0, master: self.incarnation },
         }
     }
@@ -32,7 +33,7 @@ impl MasterConfig {
 
 impl<F: Fn() -> Standing> Machine for Standby<F> {
     fn receive(&mut self, _: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        if let Ok(ToMaster::AskStanding) = message::decode(&body) {
+        if let Ok(ToMaster::AskStanding { .. }) = message::decode(&body) {
             out.send(link, &FromMaster { term: 0, order: Order::Standing(self.0()) });
         }
         out.close(link);

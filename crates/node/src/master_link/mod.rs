@@ -180,6 +180,7 @@ impl MasterLink {
             Order::Alive => {}
             Order::Refused(line) => out.fail(line),
             Order::WrongJob(line) => self.pass_over(now, line, out),
+            Order::NameIsTaken => self.voter.was_turned_away = true,
             Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),
             Order::Standing(Standing { job, .. }) if self.is_other_job(job) => {
                 self.pass_over(now, OTHER_JOB.into(), out)

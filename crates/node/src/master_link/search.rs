@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_wire::{
-    control::ToMaster,
-    election::{RollCall, Standing},
+    control::{Term, ToMaster},
+    election::{RollCall, Standing, Voided},
 };
 
 use crate::{LinkId, Outbox, Time, machine::ms};
@@ -56,6 +56,9 @@ impl Search {
             self.answers.clear();
             self.probed_at = None;
         }
+        if self.present.is_some_and(|(last, _)| last.voided != standing.voided) {
+            self.probed_at = None;
+        }
         self.present = Some((standing, unchanged.map_or(now, |(_, since)| since)));
     }
 
@@ -68,7 +71,7 @@ impl Search {
 
     /// Asks the other masters how they stand, from time to time. Returns when next.
     pub fn poll(&mut self, now: Time, addresses: &[String], present: usize, out: &mut Outbox) -> Time {
-        let Some((_, since)) = self.present else { return Time::MAX };
+        let Some((ours, since)) = self.present else { return Time::MAX };
         let every = if self.lacks_quorum() { PROBE_EVERY } else { PROBE_WITH_QUORUM_EVERY };
         if let Some(due) = self.probed_at.map(|at| at + every).filter(|&due| now < due) {
             return due;
@@ -81,7 +84,8 @@ impl Search {
         for (index, address) in addresses.iter().enumerate() {
             if (index != present || may_have_moved) && !self.is_asking(index) {
                 let link = out.dial_master(address);
-                out.send(link, &ToMaster::AskStanding);
+                let voided = ours.voided.map(|(voided, seal)| (ours.job, voided, seal));
+                out.send(link, &ToMaster::AskStanding { voided });
                 self.probes.insert(link, (index, now));
             }
         }
@@ -105,19 +109,27 @@ impl Search {
     /// have had their chance to answer.
     pub fn roll_call(&self, now: Time, addresses: &[String], present: usize) -> Option<RollCall> {
         let (ours, since) = self.present.filter(|_| self.lacks_quorum() && addresses.len() > 1)?;
-        let (mut silent, mut ahead) = (None, None);
+        let (masters, is_first) = (addresses.len() as u32, present == 0);
+        let mut call = RollCall { masters, is_first, voided: Term::MAX, ..RollCall::default() };
         for (index, address) in addresses.iter().enumerate().filter(|&(index, _)| index != present) {
             match self.answers.get(&index).filter(|(_, at)| now < *at + ANSWER_HOLDS_FOR) {
                 None if now < since + ANSWER_HOLDS_FOR && self.is_asking(index) => return None,
-                None => silent = Some(address.clone()),
+                None => call.silent = Some(address.clone()),
                 Some((other, _)) if other.is_unrelated_to(&ours) => {}
-                Some((other, _)) if other.has_quorum || other.knowledge() > ours.knowledge() => {
-                    ahead = Some(address.clone())
+                Some((other, _)) => {
+                    if other.has_quorum || other.knowledge() > ours.knowledge() {
+                        call.ahead = Some(address.clone());
+                    }
+                    let voided = match (ours.voided, other.voided) {
+                        (Some((ours, _)), Some((Voided(run, term), _))) if run == ours.0 => term,
+                        _ => 0,
+                    };
+                    call.term = call.term.max(other.ballot.term).max(voided);
+                    call.voided = call.voided.min(voided);
                 }
-                Some(_) => {}
             }
         }
-        Some(RollCall { masters: addresses.len() as u32, is_first: present == 0, silent, ahead })
+        Some(call)
     }
 
     /// Whether to leave the present master for one that stands like this.
@@ -158,9 +170,19 @@ mod tests {
     use super::*;
 
     fn standing(has_quorum: bool) -> Standing {
-        let (progress, signed_off, ballot) = Default::default();
+        let (progress, signed_off, voided, ballot) = Default::default();
         let (job, run, is_standby, has_settled_workers) = (JobId([0; 16]), None, false, false);
-        Standing { job, run, is_standby, has_quorum, has_settled_workers, progress, signed_off, ballot }
+        Standing {
+            job,
+            run,
+            is_standby,
+            has_quorum,
+            has_settled_workers,
+            progress,
+            signed_off,
+            voided,
+            ballot,
+        }
     }
 
     fn addresses() -> [String; 2] {

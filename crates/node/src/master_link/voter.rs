@@ -17,6 +17,7 @@ pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> 
     if let Some((serial, mut release)) = poll.proposal.clone() {
         if let Some(release) = &mut release {
             release.members.get_or_insert_with(|| roster.clone());
+            voter.was_turned_away = false;
         }
         (voter.accepted, voter.seal) = (Some(Proposal { ballot, serial, release }), poll.seal);
     }

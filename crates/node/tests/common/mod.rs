@@ -13,7 +13,7 @@ use reshuffle_wire::{
     control::{
         FromMaster, JobState, LinkSettings, Order, RoleInfo, Roster, Seal, Term, ToMaster, WorkerReport,
     },
-    election::Voter,
+    election::{RollCall, Standing, Voter},
     message::{self, LENGTH_BYTES},
     status::Status,
 };
@@ -36,6 +36,11 @@ pub fn config(workers: usize) -> MasterConfig {
         sealer: Default::default(),
         objection_to_founding: None,
     }
+}
+
+/// Of a worker that lists this master first and one other, which has answered and is no further.
+pub fn answered() -> RollCall {
+    RollCall { masters: 2, is_first: true, voided: Term::MAX, ..RollCall::default() }
 }
 
 pub struct AnyLedger {
@@ -104,6 +109,28 @@ impl Stage {
         let roster = self.roster_of(worker);
         let (roster_version, saved_roster) = (roster.version, roster.digest());
         ToMaster::Worker(WorkerReport { roster_version, saved_roster, ..Default::default() })
+    }
+
+    /// As last announced, or answered.
+    pub fn standing_told_to(&self, link: LinkId) -> Standing {
+        let standings = self.orders_to(link).filter_map(|order| match order {
+            Order::Standing(standing) => Some(standing),
+            _ => None,
+        });
+        standings.last().unwrap()
+    }
+
+    /// Each worker says what it has heard from the other masters.
+    pub fn report_roll_call(&mut self, workers: &[LinkId], call: RollCall) {
+        let report = WorkerReport { roll_call: Some(call.into()), ..Default::default() };
+        workers.iter().for_each(|&link| self.say(link, &ToMaster::Worker(report.clone())));
+    }
+
+    /// As a worker that follows this master asks the other. Returns the term up to which that has voided votes.
+    pub fn probe(&self, worker: LinkId, other: &mut Self) -> Term {
+        let (Standing { job, voided, .. }, probe) = (self.standing_told_to(worker), LinkId(99));
+        other.say(probe, &ToMaster::AskStanding { voided: voided.map(|(voided, seal)| (job, voided, seal)) });
+        other.standing_told_to(probe).voided.map_or(0, |(voided, _)| voided.1)
     }
 
     pub fn status(&self) -> Status {

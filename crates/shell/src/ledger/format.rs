@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 /// A reader skips fields that it does not know, and drops them when it saves. So a new field needs a new
 /// version unless it has a default and may be lost. So does a change to the record's keys in etcd.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// What 0.1.0 stored. It has no checksum.
 const UNCHECKED_VERSION: u64 = 2;
 
@@ -37,7 +37,7 @@ pub fn encode(record: &Record) -> Vec<u8> {
 
 /// Of all that is decided. Figures and events are only shown, and not worth losing the record for.
 fn checksum_of(record: &Record) -> String {
-    let decided = (record.term, &record.state, record.is_in_doubt, record.sealed_under);
+    let decided = (record.term, &record.state, record.is_in_doubt, record.sealed_under, &record.voided);
     let json = serde_json::to_vec(&decided).expect("a record is plain data");
     format!("{:016x}", XxHash3_64::oneshot_with_seed(VERSION, &json))
 }

@@ -124,7 +124,7 @@ impl QuorumWatch {
             ToMaster::Vote { round } => heard.last_vote = *round,
             ToMaster::Worker(report) => heard.saved_roster = report.saved_roster,
             // A probe says nothing of whom the worker follows.
-            ToMaster::AskStanding => return,
+            ToMaster::AskStanding { .. } => return,
             _ => {}
         }
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
