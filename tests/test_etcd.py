@@ -229,6 +229,47 @@ def test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job(up,
     assert_whole(job.epoch(1, left), corpus)
 
 
+@pytest.mark.parametrize("ahead_by", ["a release", "a change of membership"])
+def test_a_leader_on_an_old_etcd_makes_way_for_a_standby_that_is_ahead(up, etcd, corpus, ahead_by):
+    """Ahead by a change, the two have equal serials."""
+    job, left = up(3, "--masters", 2, "--etcd", etcd.url), ["w0", "w1"]
+    job.epoch(0)
+    keeper = etcd.value("/leader")
+    (stale,) = {"m0", "m1"} - {keeper}
+    record = [key for key in etcd.list_keys() if "/record/" in key]
+    snapshot = {key: etcd.ctl("get", key, "--print-value-only").removesuffix("\n") for key in record}
+    job.kill(stale)
+    if ahead_by == "a release":
+        job.epoch(1)
+    else:
+        job.command("members", "remove", "w2")
+
+    def has_its_copy():
+        copy = (Path(job.nodes[keeper]["dir"]) / "job.json").read_bytes()
+        return b'"release":{"serial":2' in copy or b'"sign_offs":1' in copy
+
+    wait_until(has_its_copy, "the leader has its own copy")
+    for name in (keeper, *job.workers, "r0", "s0"):
+        job.kill(name)
+    for name in job.workers:
+        shutil.rmtree(job.nodes[name]["dir"])
+    etcd.ctl("del", "--prefix", "/reshuffle/")
+    for key, value in snapshot.items():
+        etcd.ctl("put", key, value)
+    job.restart(stale)
+    wait_until(lambda: etcd.value("/leader") == stale, "the stale master is elected")
+    before = job.log.read_text().count("standing by")
+    job.restart(keeper)
+    wait_until(lambda: job.log.read_text().count("standing by") > before, "the other stands by")
+    for name in (*job.workers, "r0", "s0"):
+        job.restart(name)
+    wait_until(lambda: "has a later record than etcd" in job.log.read_text(), "the leader makes way")
+    wait_until(lambda: job.status()["leads"], "the standby leads")
+    expected = (1, job.workers) if ahead_by == "a release" else (0, left)
+    assert (job.status()["epoch"], job.status()["members"]) == expected
+    assert_whole(job.epoch(2, expected[1]), corpus)
+
+
 def test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed(job, up, etcd):
     longer = up(3, "--etcd", etcd.url)
     for epoch in range(4):

@@ -161,6 +161,32 @@ def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
 
 
 @pytest.mark.root
+def test_no_output_follows_a_link_that_is_planted_just_after_the_check(up, tmp_path, public, precious):
+    """strace holds each opening of the path back, and the link comes meanwhile."""
+    plan = ("plan", "--corpus", tmp_path / "corpus", "--workers", 2, "--svg")
+    for command in [("report", up(1).run, "--output"), plan]:
+        output, trace = public / command[0], tmp_path / f"{command[0]}.trace"
+        strace = (
+            "strace",
+            "-f",
+            "-o",
+            trace,
+            "-P",
+            output,
+            "--trace=openat",
+            "--inject=openat:delay_enter=3s",
+        )
+        with subprocess.Popen(list(map(str, [*strace, "reshuffle", *command, output]))) as process:
+            wait_until(
+                lambda trace=trace: trace.exists() and "openat" in trace.read_text(), "it opens the path"
+            )
+            (public / "link").symlink_to(precious)
+            give_away(public / "link")
+            (public / "link").rename(output)
+            process.wait(PATIENCE_S)
+
+
+@pytest.mark.root
 def test_nothing_is_taken_from_credentials_settings_or_a_manifest_that_another_user_has_planted(
     corpus, tmp_path, public
 ):

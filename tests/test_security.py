@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -168,10 +169,19 @@ def test_insecure_dials_beyond_loopback(up):
 
 def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path, ours):
     job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
+    posted = tmp_path / "m0/master.address"
     with running("master", "--dir", tmp_path / "m0", *job, "--listen", "0.0.0.0:0", "--credentials", ours):
-        change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
-        wait_until(lambda: "hears 0 of 2 workers" in reshuffle(*change).stderr, "the master answers")
-    assert (tmp_path / "m0/master.address").read_text().startswith(f"{socket.gethostname()}:")
+        port = wait_until(lambda: posted.exists() and re.search(r":(\d+)", posted.read_text()), "it listens")[
+            1
+        ]
+        worker = ("worker", "--master", f"127.0.0.1:{port}", "--credentials", ours, "--dir")
+        with (
+            running(*worker, tmp_path / "w0", "--name", "w0"),
+            running(*worker, tmp_path / "w1", "--name", "w1"),
+        ):
+            change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
+            wait_until(lambda: reshuffle(*change).stdout == "w0,w1,w2\n", "the master answers")
+    assert posted.read_text().startswith(f"{socket.gethostname()}:")
 
 
 def test_metrics_beyond_loopback_need_the_credentials_too(up, ours, theirs):
@@ -237,6 +247,25 @@ def test_a_stranger_at_one_address_stops_no_node_that_restarts(up, corpus, ours)
     restart("w1", stranger)  # its folder shows that it has been part of a job
     for name in ("r0", "s0", "w1"):
         restart(name, f"{stranger},{master}")
+    assert delivered(cluster, 1) == sorted(corpus.items())
+
+
+def test_no_other_folder_takes_the_name_of_a_worker_that_restarts(up, corpus, ours, tmp_path):
+    """This was the case security/stolen_name."""
+    cluster = up(2, "--credentials", ours)
+    cluster.epoch(0)
+    argv = cluster.nodes["w1"]["argv"][1:]
+    argv[argv.index("--dir") + 1] = tmp_path / "impostor"
+    # A master does not count the time for which it is paused.
+    cluster.signal("m0", signal.SIGSTOP)
+    cluster.kill("w1")
+    with running(*argv) as impostor:
+        wait_until((tmp_path / "impostor/worker.sock").exists, "the impostor runs")
+        cluster.signal("m0", signal.SIGCONT)
+        with pytest.raises(Timeout):
+            connect(tmp_path / "impostor/worker.sock", timeout=PATIENCE_S).epoch(0, 2)
+        cluster.restart("w1")
+        assert impostor.wait(PATIENCE_S) == 2
     assert delivered(cluster, 1) == sorted(corpus.items())
 
 

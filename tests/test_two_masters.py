@@ -19,6 +19,7 @@ import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, free_port, in_parallel, wait_until, write_corpus
+from etcd_server import Etcd
 
 EVICT_AFTER_S = 4
 EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
@@ -94,6 +95,16 @@ def assert_not_released(cluster, epoch, workers):
             cluster.connect(name).epoch(epoch, 2 * EVICT_AFTER_S)
 
     in_parallel(ask, workers)
+
+
+def slices_within(cluster, epoch, workers, seconds):
+    """None for a worker that gives none."""
+
+    def ask(name):
+        with contextlib.suppress(reshuffle.Timeout):
+            return cluster.connect(name).epoch(epoch, seconds)
+
+    return in_parallel(ask, workers)
 
 
 def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus):
@@ -320,8 +331,7 @@ def test_a_worker_that_is_added_back_has_the_whole_time_again(up):
 
 def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
     earlier = up(3)
-    earlier.command("members", "remove", "w2")
-    earlier.epoch(0, ["w0", "w1"])
+    earlier.epoch(5)
     earlier.stop()
     cluster = up(3)
     cluster.epoch(0)
@@ -329,7 +339,7 @@ def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
     cluster.restart("m1")
     describe_copy(cluster, "w0", "leftover", name="w0", dir=earlier.nodes["w0"]["dir"], master=second)
     cluster.restart("leftover")
-    wait_until(lambda: status_of(cluster, "m1").get("members") == ["w0", "w1"], "m1 believes the leftover")
+    wait_until(lambda: status_of(cluster, "m1").get("epoch") == 5, "m1 believes the leftover")
     cluster.kill("leftover")
     cluster.kill("m0")
     for name in ("r0", "s0", *cluster.workers):
@@ -495,6 +505,113 @@ def test_a_new_job_does_not_take_its_members_from_a_leftover_folder(up, corpus):
     wait_until(lambda: "another run of this job" in cluster.log.read_text(), "the worker says why")
     restart(cluster, "w0", wiped=True)
     assert_whole(cluster.epoch(0), corpus)
+
+
+@pytest.mark.parametrize("job", ["new", "under way"])
+def test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word(up, corpus, job):
+    cluster = up(3)
+    cluster.command("members", "remove", "w1", "w2")
+    cluster.epoch(0, ["w0"])
+    for name in cluster.nodes:
+        cluster.kill(name)
+    for name in ("m0", "w1", "w2"):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    for name in cluster.nodes:
+        cluster.restart(name)
+    wait_until(lambda: await_advice(cluster)[-2:] == ["keep", "--force"], "the master asks")
+    with pytest.raises(reshuffle.Timeout):
+        cluster.connect("w0").epoch(0, 1)
+    if job == "new":
+        restart(cluster, "w0", wiped=True)
+    else:
+        subprocess.run(await_advice(cluster), check=True)
+    assert_whole(cluster.epoch(0, cluster.workers if job == "new" else ["w0"]), corpus)
+
+
+def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
+    cluster, old, new = up(3, *EVICTING), ["w1", "w2"], ["new-w1", "new-w2"]
+    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
+    cluster.restart("m1")
+    cluster.epoch(0)
+    for name in old:
+        cluster.signal(name, signal.SIGSTOP)
+    for name, copy in zip(old, new, strict=True):
+        describe_copy(cluster, name, copy, name=name, dir=tmp_path / copy)
+        cluster.nodes[copy]["socket"] = str(tmp_path / copy / "worker.sock")
+        cluster.restart(copy)
+    assert_whole(cluster.epoch(1, ["w0", *new]), corpus)
+
+    # To the rest, this is a cut. The standby has only its record to go by.
+    for name in ("m0", "w0", *new):
+        cluster.signal(name, signal.SIGSTOP)
+    restart(cluster, "m1")
+    for name in old:
+        cluster.signal(name, signal.SIGCONT)
+
+    def hears_both():
+        status = status_of(cluster, "m1")
+        return [it["name"] for it in status.get("workers", []) if it["presence"] == "live"] == old
+
+    wait_until(hears_both, "they follow the standby")
+    assert_not_released(cluster, 1, old)
+    assert not status_of(cluster, "m1")["leads"]
+
+
+def test_a_lost_worker_is_evicted_after_the_others_have_restarted(up):
+    """A worker that has just started cannot vouch for the past, since its disk may be an old one.
+
+    This was the case masters/lost_worker_takes_an_operator.
+    """
+    cluster, left = up(3, "--evict-after", "3s"), ["w0", "w1"]
+    cluster.epoch(0)
+    for name in cluster.workers:
+        cluster.kill(name)
+    for name in left:
+        cluster.restart(name)
+    assert all(slices_within(cluster, 1, left, 20))
+
+
+@pytest.mark.parametrize("ledger", ["a file", "etcd"])
+def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, tmp_path, request, ledger):
+    """The master sees just what it would after a power cut before that release, from which it must go on.
+
+    This was the case masters/everything_put_back_together.
+    """
+    etcd = Etcd(tmp_path / "etcd") if ledger == "etcd" else None
+    if etcd:
+        request.addfinalizer(etcd.kill)
+    cluster, pair = up(3, "--evict-after", "3s", *(["--etcd", etcd.url] if etcd else [])), ["w0", "w1"]
+    folders = [Path(cluster.nodes[name]["dir"]) for name in ("m0", *pair)] + ([etcd.folder] if etcd else [])
+
+    def stop_all_and(move):
+        for name in cluster.nodes:
+            with contextlib.suppress(ProcessLookupError):
+                cluster.kill(name)
+        if etcd:
+            etcd.kill()
+        for folder in folders:
+            move(folder, tmp_path / f"{folder.name}.old")
+        if etcd:
+            etcd.start()
+
+    def put_back(folder, copy):
+        shutil.rmtree(folder)
+        copy.rename(folder)
+
+    cluster.epoch(0)
+    stop_all_and(lambda folder, copy: shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.sock")))
+    for name in cluster.nodes:
+        cluster.restart(name)
+    if not etcd:
+        wait_until(lambda: status_of(cluster, "m0").get("leads"), "the job goes on")
+        cluster.kill("w2")
+    first = cluster.epoch(1, cluster.workers if etcd else pair)["w0"].members
+
+    stop_all_and(put_back)
+    second = pair if etcd else cluster.workers
+    for name in ("m0", "r0", "s0", *second):
+        cluster.restart(name)
+    assert all(part.members == first for part in slices_within(cluster, 1, second, 25) if part)
 
 
 def test_followers_find_the_master_that_their_one_address_has_come_to_lead_to(up, corpus):

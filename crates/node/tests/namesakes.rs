@@ -2,8 +2,11 @@
 
 mod common;
 
-use common::{Stage, WORKER, config, remembering};
-use reshuffle_node::LinkId;
+use common::{AnyLedger, Stage, WORKER, config, remembering};
+use reshuffle_node::{
+    LinkId,
+    master::{MasterConfig, Sealer},
+};
 use reshuffle_wire::{
     control::{JobState, Order, RoleInfo, Roster, ToMaster},
     election::Voter,
@@ -79,6 +82,65 @@ fn one_that_was_turned_away_only_stands_in_until_one_comes_that_has_served_the_j
         stage.greet_as(FIRST, "w0", served(), turned_away());
         stage.say(FIRST, &ToMaster::Worker(Default::default()));
         stage.greet_as(SECOND, "w0", role, voter);
-        assert_eq!(stage.orders_to(SECOND).any(|order| matches!(order, Order::Welcome { .. })), takes_over);
+        assert_eq!(is_welcomed(&stage, SECOND), takes_over);
     }
+}
+
+fn is_welcomed(stage: &Stage, link: LinkId) -> bool {
+    stage.orders_to(link).any(|order| matches!(order, Order::Welcome { .. }))
+}
+
+fn with_folder(folder_secret: u64) -> Voter {
+    Voter { folder_secret, ..Voter::default() }
+}
+
+fn with_credentials() -> Stage {
+    let config = MasterConfig { sealer: Sealer::new(b"the masters' key"), ..config(1) };
+    let mut stage = Stage::start(config, None, AnyLedger { is_shared: false });
+    stage.greet_as(FIRST, "w0", WORKER, with_folder(1));
+    stage.say(FIRST, &ToMaster::Worker(Default::default()));
+    stage
+}
+
+/// The worker dies, and another folder claims its name for so many times 200 ms.
+fn claimed_for(turns: usize) -> Stage {
+    let mut stage = with_credentials();
+    stage.close(FIRST);
+    stage.greet_as(SECOND, "w0", WORKER, with_folder(2));
+    (0..turns).for_each(|_| stage.say(SECOND, &ToMaster::Worker(Default::default())));
+    stage
+}
+
+#[test]
+fn with_credentials_a_name_is_kept_for_its_folder_while_the_worker_restarts() {
+    const RESTARTED: LinkId = LinkId(3);
+    let mut stage = claimed_for(40);
+    stage.greet_as(RESTARTED, "w0", WORKER, with_folder(1));
+    stage.say(RESTARTED, &ToMaster::Pong { number: SECOND.0 });
+    assert!(is_welcomed(&stage, RESTARTED));
+    assert!(
+        matches!(stage.orders_to(SECOND).last(), Some(Order::Refused(_))) && !is_welcomed(&stage, SECOND)
+    );
+}
+
+#[test]
+fn with_credentials_a_wiped_worker_gets_its_name_in_the_end() {
+    assert!(is_welcomed(&claimed_for(60), SECOND));
+}
+
+/// With one key for all workers this is the test above message for message, and only one of the two can pass.
+#[test]
+#[ignore = "a known issue"]
+fn no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down() {
+    assert!(!is_welcomed(&claimed_for(60), SECOND));
+}
+
+/// Polls tell every voter the incarnation of one that has restarted.
+#[test]
+fn an_incarnation_that_was_overheard_takes_no_name() {
+    let mut stage = with_credentials();
+    let (name, role, voter) = ("w0".into(), WORKER.into(), with_folder(2).into());
+    stage.say(SECOND, &ToMaster::Hello { term_seen: 0, name, incarnation: FIRST.0 as u32, role, voter });
+    stage.say(FIRST, &ToMaster::Pong { number: SECOND.0 });
+    assert!(!is_welcomed(&stage, SECOND));
 }

@@ -72,6 +72,9 @@ pub struct Voter {
     pub fresh_start: Option<FreshStart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
+    /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
+    #[serde(default)]
+    pub folder_secret: u64,
     /// It has found its name taken, and has voted for no release since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_turned_away: bool,

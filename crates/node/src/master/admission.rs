@@ -133,8 +133,10 @@ impl Master {
                 let mut votes = Votes::of(&voter);
                 votes.may_have_a_twin =
                     !self.ledger.is_shared() && (!knows_the_job || term_seen <= self.voided_term());
+                let folder_secret = voter.folder_secret;
                 self.merge_votes(voter);
-                let applicant = Applicant { name, incarnation, disk, knows_the_job, votes, heard_at: now };
+                let applicant =
+                    Applicant { name, incarnation, folder_secret, disk, knows_the_job, votes, heard_at: now };
                 return self.admit_or_challenge(now, link, applicant, out);
             }
             RoleInfo::Sender { .. } => NodeKind::Sender(SenderReport::default()),

@@ -31,7 +31,7 @@ pub enum Caller {
     Worker(String),
     /// A sender or a relay.
     Node,
-    /// Claims the name of a worker that is still connected.
+    /// Claims the name of a worker that is still connected, or for whose folder the name is kept.
     Challenger(Box<Applicant>),
 }
 
@@ -39,6 +39,7 @@ pub enum Caller {
 pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
+    pub folder_secret: u64,
     pub disk: DiskLimit,
     /// Its disk has served this job.
     pub knows_the_job: bool,
@@ -53,6 +54,7 @@ pub struct WorkerSlot {
     pub link: Option<LinkId>,
     /// Of the process last seen under this name.
     pub incarnation: Option<Incarnation>,
+    pub folder_secret: Option<u64>,
     pub disk: DiskLimit,
     pub store_identity: Option<u64>,
     pub heard_at: Time,
@@ -195,6 +197,7 @@ impl WorkerSlot {
             index: None,
             link: None,
             incarnation: None,
+            folder_secret: None,
             disk: DiskLimit::default(),
             store_identity: None,
             heard_at: now,

@@ -13,6 +13,8 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 
 /// Several times as long as a worker takes to try again.
 const CONTESTED_FOR: Duration = ms(3000);
+/// Time enough for a supervisor to restart a worker.
+const NAME_IS_KEPT_FOR: Duration = ms(10_000);
 pub const CONTESTED: &str =
     "a second process, whose disk has served this job, claims this name; stop the wrong one";
 
@@ -27,18 +29,28 @@ impl Master {
         applicant: Applicant,
         out: &mut Outbox,
     ) {
-        let slot = self.workers.get(&applicant.name);
-        let comes_back = applicant.knows_the_job && !applicant.votes.was_turned_away;
-        let holder = slot.filter(|slot| {
-            slot.incarnation != Some(applicant.incarnation) && !(comes_back && slot.votes.was_turned_away)
-        });
-        if let Some(holder) = holder.and_then(|holder| holder.link) {
-            self.order(holder, Order::Ping { number: link.0 }, out);
-            self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
-            self.on_challenger_message(now, link);
-        } else {
-            self.admit(now, link, applicant, out);
+        let Some(slot) = self.workers.get(&applicant.name) else {
+            return self.admit(now, link, applicant, out);
+        };
+        let is_holder = slot.incarnation == Some(applicant.incarnation)
+            && slot.folder_secret == Some(applicant.folder_secret);
+        let comes_back =
+            applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
+        if is_holder || comes_back || slot.link.is_none() && !self.keeps_name_from(now, &applicant) {
+            return self.admit(now, link, applicant, out);
         }
+        self.send_orders(slot.link.map(|holder| (holder, Order::Ping { number: link.0 })), out);
+        self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
+        self.on_challenger_message(now, link);
+    }
+
+    /// All workers have one key. So with credentials, a name is kept for its folder while that one's worker restarts.
+    fn keeps_name_from(&self, now: Time, applicant: &Applicant) -> bool {
+        self.sealer.id().is_some()
+            && self.workers.get(&applicant.name).is_some_and(|slot| {
+                slot.folder_secret.is_some_and(|secret| secret != applicant.folder_secret)
+                    && now < slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after)
+            })
     }
 
     /// The names whose holders have yet to show that they live.
@@ -60,7 +72,7 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk, votes, heard_at, .. } = applicant;
+        let Applicant { name, incarnation, folder_secret, disk, votes, heard_at, .. } = applicant;
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -69,7 +81,7 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
-        slot.contested_until = Time::ZERO;
+        (slot.folder_secret, slot.contested_until) = (Some(folder_secret), Time::ZERO);
         (slot.told, slot.votes) = (Told::nothing(now), votes);
         slot.rights = self.electorate.rights(&name);
         slot.forgive_silence(now);
@@ -111,6 +123,7 @@ impl Master {
             let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
             if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
+                && !self.keeps_name_from(now, applicant)
                 && let Some(Caller::Challenger(applicant)) = self.callers.remove(&link)
             {
                 self.admit(now, link, *applicant, out);

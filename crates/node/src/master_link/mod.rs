@@ -79,6 +79,11 @@ impl MasterLink {
         }
     }
 
+    pub fn with_folder_secret(mut self, secret: u64) -> Self {
+        self.voter.folder_secret = secret;
+        self
+    }
+
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
     pub fn is(&self, link: LinkId) -> bool {
         self.session.as_ref().is_some_and(|session| session.link == link) || self.search.is(link)
@@ -255,8 +260,9 @@ impl MasterLink {
 
     /// For a worker that finds, only after the welcome, that its disk belongs to another job.
     pub fn disown_job(&mut self, now: Time, line: String, out: &mut Outbox) {
+        let Voter { knows_other_masters, folder_secret, .. } = self.voter;
         (self.job, self.term, self.voter) =
-            (None, 0, Voter { knows_other_masters: self.voter.knows_other_masters, ..Voter::default() });
+            (None, 0, Voter { knows_other_masters, folder_secret, ..Voter::default() });
         self.pass_over(now, line, out);
     }
 

@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
-use reshuffle_store::{Disk, OpenError};
+use reshuffle_store::{Disk, Header, OpenError};
 use reshuffle_wire::{
     control::{Directive, GoalId, JobState, LaunchId, Order, RoleInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
@@ -70,6 +70,7 @@ impl Worker {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
         let discards = record.as_ref().map(|record| record.discards.clone()).unwrap_or_default();
+        let folder_secret = Header::read(disk)?.map_or(fresh_store_identity, |header| header.identity);
         Ok(Self {
             launch: config.launch,
             disk: limit,
@@ -77,7 +78,8 @@ impl Worker {
             fresh_store_identity,
             trust_hashes_for: config.trust_hashes_for,
             pool: Watchdog::new(pool),
-            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
+            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term))
+                .with_folder_secret(folder_secret),
             spec: record.as_ref().map(|record| record.state.spec.clone()),
             state: record.map(|record| {
                 let mut state = EpochState::new(name.clone(), limit, memory, record.state);

@@ -143,6 +143,10 @@ impl Stage {
         self.wait();
     }
 
+    pub fn close(&mut self, link: LinkId) {
+        self.master.closed(self.now, link, &mut self.out);
+    }
+
     /// The master stands still, and then reads a heartbeat from each of these.
     pub fn stall(&mut self, lasts: Duration, workers: &[LinkId]) {
         self.now += lasts;

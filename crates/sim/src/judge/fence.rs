@@ -70,6 +70,7 @@ fn binds(order: &Order) -> bool {
         Order::Alive
             | Order::Refused(_)
             | Order::WrongJob(_)
+            | Order::NameIsTaken
             | Order::Status(_)
             | Order::Unconfirmed(_)
             | Order::Launch(_)
