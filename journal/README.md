@@ -162,7 +162,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
 - [A replaced worker still had its vote](bug-one-name-voted-twice.md)
-- [A majority of replaced workers splits the job](bug-a-majority-of-replaced-workers.md), which is open
+- [A majority of replaced workers split the job](bug-a-majority-of-replaced-workers.md)
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
 - [A master did not outlive its disk's faults](bug-a-masters-disk.md)

@@ -22,13 +22,12 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `masters/lost_worker_takes_an_operator` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
-| `masters/everything_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
+| `test_a_lost_worker_is_evicted_after_the_others_have_restarted` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
+| `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers` | It [cannot be told from a job that has lost its other disks](bug-records-of-other-runs.md). |
+| `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
-| `a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery` | Disks of 0.1.0 must resume, so [a blank master believes an unsealed copy](bug-forged-records.md) until its first election. |
 | `test_with_no_etcd_an_elastic_launch_stops_once_there_is_a_later_one` | Behind a cut it [sees just what it would if the other machines had died](bug-an-earlier-launch-went-on.md). |
 
 ## A worker, its disk and the corpus
@@ -50,16 +49,6 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 | `shuffle/rows_below_their_labels` | [Ids, keys and framing](bug-tiny-rows-over-half.md) outweigh the rows. |
 | `shuffle/kept_spare_above_the_disk` | [The spare fixes the slices](bug-a-spare-above-the-disk.md), so a job that has begun cannot take a smaller one. |
 | `shuffle/structured_over_half` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
-
-## Seeds that have yet to be traced
-
-A sweep of new seeds found these at 54776ff. No fix has been tried. A seed drifts as the code changes, so one that begins to pass is not thereby fixed: replay it at that commit.
-
-| test | seed | what the judge saw |
-|---|---|---|
-| `a_change_is_confirmed_only_once_a_quorum_has_saved_it` | 31000040 | A change is confirmed that no quorum has saved. Perhaps what [that fix](bug-a-save-on-a-lost-disk.md) left: a disk that is lost before the master hears of it. |
-| `no_eviction_leaves_a_slice_that_a_disk_cannot_hold` | 2281021019 | Two workers are evicted, and a third's disk cannot hold the larger slice. |
-| `a_large_job_under_multicast_goes_on_once_its_faults_have_ended` | 1031010309 | Over 60 workers still wait for their slices at the deadline. It is not known whether they are stuck or slow. |
 
 ## Suspected, and still without a test
 

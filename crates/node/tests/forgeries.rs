@@ -156,3 +156,15 @@ fn a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery() {
     standby.greet(LIAR, "w0", forged(state, None));
     assert_eq!(standby.status().epoch, None);
 }
+
+/// The real worker would say just that if the first master had died, and the standby must take over then.
+#[test]
+#[ignore = "a known issue"]
+fn no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere() {
+    let (_, state, seal) = having_released(OURS);
+    let (mut standby, caught_up_in) = (blank_master(OURS), (state.roster.run, Default::default()));
+    let voter = Voter { is_caught_up: true, caught_up_in, knows_other_masters: true, ..Voter::default() };
+    standby.greet_as(LIAR, "w0", remembering(Some(state), seal), voter);
+    (0..2).for_each(|_| standby.answer_polls(&[LIAR]));
+    assert!(!standby.status().leads);
+}

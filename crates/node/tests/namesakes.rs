@@ -105,7 +105,7 @@ fn with_credentials() -> Stage {
 /// The worker dies, and another folder claims its name for so many times 200 ms.
 fn claimed_for(turns: usize) -> Stage {
     let mut stage = with_credentials();
-    stage.close(FIRST);
+    stage.hang_up(FIRST);
     stage.greet_as(SECOND, "w0", WORKER, with_folder(2));
     (0..turns).for_each(|_| stage.say(SECOND, &ToMaster::Worker(Default::default())));
     stage

@@ -358,6 +358,19 @@ fn what_a_worker_had_saved_confirms_nothing_once_another_process_has_come_under_
 }
 
 #[test]
+fn what_a_worker_had_saved_confirms_nothing_though_the_other_process_has_left_again() {
+    let mut stage = elected(3);
+    stage.say(OPERATOR, &change(&[], &["w2"], false));
+    stage.say(W1, &stage.having_saved(W1));
+    stage.greet(RESTARTED, "w1", WORKER);
+    stage.hang_up(RESTARTED);
+    stage.say(W0, &stage.having_saved(W0));
+    assert_eq!(stage.orders_to(OPERATOR).count(), 0);
+    stage.say(W1, &ToMaster::Pong { number: RESTARTED.0 });
+    assert!(matches!(stage.orders_to(OPERATOR).next(), Some(Order::Status(_))));
+}
+
+#[test]
 fn no_changes_at_a_master_that_does_not_lead_outbid_a_confirmed_one() {
     let mut leader = with_record(false);
     for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
@@ -572,6 +585,23 @@ fn a_majority_of_replaced_processes_does_not_split_the_job() {
     far.greet_as(running[2], "w2", WORKER, voter);
     far.answer_polls(&running[1..]);
     assert!(far.status().leads);
+}
+
+/// The standby sees just what it would if the first master and `w0` had died, and it is there to take over then.
+#[test]
+#[ignore = "a known issue"]
+fn a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record() {
+    let mut wiped = Stage::new(3, Default::default());
+    for (link, name) in [(W1, "w1"), (W2, "w2")] {
+        wiped.greet_as(
+            link,
+            name,
+            remembering(Some(record().state), None),
+            listing_two(caught_up_in(RUN, 1)),
+        );
+    }
+    wiped.answer_polls(&[W1, W2]);
+    assert!(!wiped.status().leads);
 }
 
 /// The second to be replaced has voted in the round that replaced the first.

@@ -143,8 +143,9 @@ impl Stage {
         self.wait();
     }
 
-    pub fn close(&mut self, link: LinkId) {
+    pub fn hang_up(&mut self, link: LinkId) {
         self.master.closed(self.now, link, &mut self.out);
+        self.wait();
     }
 
     /// The master stands still, and then reads a heartbeat from each of these.
