@@ -259,14 +259,13 @@ def test_no_other_folder_takes_the_name_of_a_worker_that_restarts(up, corpus, ou
     # A master does not count the time for which it is paused.
     cluster.signal("m0", signal.SIGSTOP)
     cluster.kill("w1")
-    with running(*argv) as impostor:
-        wait_until((tmp_path / "impostor/worker.sock").exists, "the impostor runs")
+    with running(*argv):
+        impostor = connect(tmp_path / "impostor/worker.sock", timeout=PATIENCE_S)
         cluster.signal("m0", signal.SIGCONT)
         with pytest.raises(Timeout):
-            connect(tmp_path / "impostor/worker.sock", timeout=PATIENCE_S).epoch(0, 2)
+            in_parallel(lambda worker: worker.epoch(1, 2), [impostor, cluster.connect("w0")])
         cluster.restart("w1")
-        assert impostor.wait(PATIENCE_S) == 2
-    assert delivered(cluster, 1) == sorted(corpus.items())
+        assert delivered(cluster, 1) == sorted(corpus.items())
 
 
 def test_a_replaced_worker_that_still_runs_leaves_the_name_to_its_replacement(up, tmp_path):

@@ -8,7 +8,7 @@ use reshuffle_node::{
     master::{MasterConfig, Sealer},
 };
 use reshuffle_wire::{
-    control::{JobState, Order, RoleInfo, Roster, ToMaster},
+    control::{GoalProgress, JobState, Order, RoleInfo, Roster, ToMaster, WorkerReport},
     election::Voter,
 };
 
@@ -102,37 +102,38 @@ fn with_credentials() -> Stage {
     stage
 }
 
-/// The worker dies, and another folder claims its name for so many times 200 ms.
+/// The worker dies, and another folder takes its name and claims to be ready, for so many times 400 ms.
 fn claimed_for(turns: usize) -> Stage {
     let mut stage = with_credentials();
     stage.hang_up(FIRST);
     stage.greet_as(SECOND, "w0", WORKER, with_folder(2));
-    (0..turns).for_each(|_| stage.say(SECOND, &ToMaster::Worker(Default::default())));
+    let progress = Some(GoalProgress { goal: 1, ready: Some(0), ..Default::default() });
+    let ready = WorkerReport { roster_version: 1, asking: Some(0), progress, ..Default::default() };
+    for _ in 0..turns {
+        stage.say(SECOND, &ToMaster::Worker(ready.clone()));
+        stage.vote(SECOND);
+    }
     stage
 }
 
 #[test]
 fn with_credentials_a_name_is_kept_for_its_folder_while_the_worker_restarts() {
     const RESTARTED: LinkId = LinkId(3);
-    let mut stage = claimed_for(40);
+    let mut stage = claimed_for(20);
     stage.greet_as(RESTARTED, "w0", WORKER, with_folder(1));
-    stage.say(RESTARTED, &ToMaster::Pong { number: SECOND.0 });
-    assert!(is_welcomed(&stage, RESTARTED));
-    assert!(
-        matches!(stage.orders_to(SECOND).last(), Some(Order::Refused(_))) && !is_welcomed(&stage, SECOND)
-    );
+    assert_eq!((is_welcomed(&stage, RESTARTED), stage.status().epoch), (true, None));
 }
 
 #[test]
 fn with_credentials_a_wiped_worker_gets_its_name_in_the_end() {
-    assert!(is_welcomed(&claimed_for(60), SECOND));
+    assert_eq!(claimed_for(30).status().epoch, Some(0));
 }
 
 /// With one key for all workers this is the test above message for message, and only one of the two can pass.
 #[test]
 #[ignore = "a known issue"]
 fn no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down() {
-    assert!(!is_welcomed(&claimed_for(60), SECOND));
+    assert_eq!(claimed_for(30).status().epoch, None);
 }
 
 /// Polls tell every voter the incarnation of one that has restarted.

@@ -41,6 +41,9 @@ impl Master {
         if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.is_up_to_date(now)) {
             return;
         }
+        if self.members().any(|(_, slot)| slot.kept_for.is_some()) {
+            return;
+        }
         let is_early = !self.members().all(|(_, slot)| slot.is_ready(goal.id));
         if is_early && !self.may_start_early(goal) {
             return;

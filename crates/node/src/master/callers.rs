@@ -31,7 +31,7 @@ pub enum Caller {
     Worker(String),
     /// A sender or a relay.
     Node,
-    /// Claims the name of a worker that is still connected, or for whose folder the name is kept.
+    /// Claims the name of a worker that is still connected.
     Challenger(Box<Applicant>),
 }
 
@@ -55,6 +55,8 @@ pub struct WorkerSlot {
     /// Of the process last seen under this name.
     pub incarnation: Option<Incarnation>,
     pub folder_secret: Option<u64>,
+    /// The secret of the folder before, and until when that may take the name back. Nothing is released until then.
+    pub kept_for: Option<(u64, Time)>,
     pub disk: DiskLimit,
     pub store_identity: Option<u64>,
     pub heard_at: Time,
@@ -200,6 +202,7 @@ impl WorkerSlot {
             link: None,
             incarnation: None,
             folder_secret: None,
+            kept_for: None,
             disk: DiskLimit::default(),
             store_identity: None,
             heard_at: now,

@@ -21,7 +21,8 @@ pub const CONTESTED: &str =
 impl Master {
     /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
     ///
-    /// A holder that was once turned away has only stood in, so it makes way for one that has served the job.
+    /// A holder that was once turned away has only stood in, so it makes way for one that has served the job. So
+    /// does any holder for the folder that the name is [kept for](WorkerSlot::kept_for).
     pub(super) fn admit_or_challenge(
         &mut self,
         now: Time,
@@ -34,23 +35,14 @@ impl Master {
         };
         let is_holder = slot.incarnation == Some(applicant.incarnation)
             && slot.folder_secret == Some(applicant.folder_secret);
-        let comes_back =
-            applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
-        if is_holder || comes_back || slot.link.is_none() && !self.keeps_name_from(now, &applicant) {
+        let comes_back = slot.kept_for.is_some_and(|(secret, _)| secret == applicant.folder_secret)
+            || applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
+        if is_holder || comes_back || slot.link.is_none() {
             return self.admit(now, link, applicant, out);
         }
         self.challenge(&applicant.name, link, out);
         self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
         self.on_challenger_message(now, link);
-    }
-
-    /// All workers have one key. So with credentials, a name is kept for its folder while that one's worker restarts.
-    fn keeps_name_from(&self, now: Time, applicant: &Applicant) -> bool {
-        self.sealer.id().is_some()
-            && self.workers.get(&applicant.name).is_some_and(|slot| {
-                slot.folder_secret.is_some_and(|secret| secret != applicant.folder_secret)
-                    && now < slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after)
-            })
     }
 
     /// Asks the process that has the name to show that it lives.
@@ -72,6 +64,12 @@ impl Master {
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
         let Applicant { name, incarnation, folder_secret, disk, votes, heard_at, .. } = applicant;
+        // All workers have one key, so a newcomer may be an impostor that is quicker than a restart.
+        if let Some(slot) = self.workers.get_mut(&name).filter(|_| self.sealer.id().is_some()) {
+            let until = slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after);
+            let last = slot.folder_secret.filter(|_| slot.link.is_none()).map(|secret| (secret, until));
+            slot.kept_for = slot.kept_for.or(last).filter(|(secret, _)| *secret != folder_secret);
+        }
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -122,7 +120,6 @@ impl Master {
             let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
             if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
-                && !self.keeps_name_from(now, applicant)
                 && let Some(Caller::Challenger(applicant)) = self.callers.remove(&link)
             {
                 self.admit(now, link, *applicant, out);

@@ -189,6 +189,7 @@ impl Master {
         }
         for (name, slot) in &mut self.workers {
             slot.backlog_until.take_if(|until| now >= *until);
+            slot.kept_for.take_if(|(_, until)| now >= *until);
             if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
                 slot.noted_silent = true;
                 self.record.note(now, format!("worker {name} fell silent"));

@@ -154,6 +154,7 @@ impl Master {
             reasons.extend(names.clone().next().map(|_| format!("{} {what}", some_of(names))));
         };
         name("to be heard from", &|slot| !slot.is_live(now));
+        name("to keep a new folder for a few seconds", &|slot| slot.kept_for.is_some());
         if let Some((goal, coming)) = goal.zip(self.record.state.coming()) {
             let has_asked = |slot: &WorkerSlot| self.record.state.is_filling || self.asks_for_the_goal(slot);
             name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));

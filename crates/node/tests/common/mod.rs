@@ -87,12 +87,16 @@ impl Stage {
     /// For long enough that an election or an eviction can run its course.
     pub fn answer_polls(&mut self, workers: &[LinkId]) {
         for &worker in workers.iter().cycle().take(10 * workers.len()) {
-            let rounds = self.orders_to(worker).filter_map(|order| match order {
-                Order::Poll(poll) => Some(poll.round),
-                _ => None,
-            });
-            self.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
+            self.vote(worker);
         }
+    }
+
+    pub fn vote(&mut self, worker: LinkId) {
+        let rounds = self.orders_to(worker).filter_map(|order| match order {
+            Order::Poll(poll) => Some(poll.round),
+            _ => None,
+        });
+        self.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
     }
 
     /// The last that the worker was told.
