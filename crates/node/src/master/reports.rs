@@ -203,6 +203,9 @@ impl Master {
         for slot in self.workers.values_mut() {
             slot.heard_at = (slot.heard_at + (now - self.decided_at)).min(now);
             slot.expect_backlog(now);
+            if let Some((_, until)) = &mut slot.kept_for {
+                *until += now - self.decided_at;
+            }
         }
         for node in self.nodes.values_mut() {
             node.heard_at = now;
