@@ -28,7 +28,7 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
-| `test_with_no_etcd_an_elastic_launch_stops_once_there_is_a_later_one` | Behind a cut it [sees just what it would if the other machines had died](bug-an-earlier-launch-went-on.md). |
+| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 
 ## A worker, its disk and the corpus
 
@@ -54,7 +54,6 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 - A loop that reads `next_epoch` on one rank and broadcasts it [may run one epoch too many](bug-a-resume-cost-an-epoch.md) after a resume whose last batches took no step.
 - Two restarts of a worker around [a request that was taken back too late](bug-a-request-taken-back.md) end in `SliceExpired`, and a look between a trainer's polls counts as a restart.
-- A paused `run` goes unnoticed in a launch that has lost its head.
 - `status` says that the job waits for you while two senders with partial copies keep it going.
 - Multicast that reaches no worker, with a `--rate` of ten times the ports', cost 3.7 passes.
 - A Parquet file that lies alike in its footer, a page's header and a delta run can probably reserve gigabytes.
