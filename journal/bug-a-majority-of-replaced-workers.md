@@ -29,4 +29,4 @@ and a standby with no record must take over then. That is the case of [everythin
 
 **Tests.** In `crates/node/tests/quorums.rs`: `a_majority_of_replaced_processes_does_not_split_the_job`, `a_majority_that_was_replaced_one_by_one_does_not_split_the_job` and
 `half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders`. `only_a_master_can_void_votes` in `forgeries.rs`.
-`test_replaced_workers_that_wake_are_no_majority_for_a_standby` in `tests/test_two_masters.py`.
+`test_replaced_workers_that_wake_are_no_majority_for_a_standby` in `tests/test_two_masters.py`. The simulation, from seed 9000000000 on.

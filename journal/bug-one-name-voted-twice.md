@@ -8,8 +8,11 @@
 The round's majority is without that name, so it meets every later one in another worker.
 Where all restart at once, nobody was told at first, so a frozen process and one of the new ones were a majority. Such a round is now passed on as one entry for all names.
 
-**Cost.** Some 30 bytes in each hello for each voter that has restarted.
+Nobody was told either of a process that caught up while its name had no vote. So a frozen worker that had been evicted got its vote back when another was added under its name.
+Polls now name the members that are about to get a vote, and the release waits until every member has answered one.
 
-**Tests.** `a_process_whose_name_another_has_taken_since_has_no_vote` and `a_process_that_was_frozen_while_all_were_restarted_has_no_vote` in `crates/node/tests/quorums.rs`.
+**Cost.** Some 30 bytes in each hello for each voter that has restarted or joined. One more round trip before a release that has new members.
+
+**Tests.** `a_process_whose_name_another_has_taken_since_has_no_vote`, `a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name` and `a_process_that_was_frozen_while_all_were_restarted_has_no_vote` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/replaced_worker_votes_twice`.

@@ -34,6 +34,7 @@ FIRST_SEEDS = {
     "unheard releases": 5_000_000_000,
     "capped peers": 6_000_000_000,
     "forgeries": 7_000_000_000,
+    "replacements": 9_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5}
@@ -160,6 +161,9 @@ BUGS = {
     ],
     "go on while another master is silent": [
         ("node/src/master/callers.rs", "self.is_cleared || !self.knows_other_masters", "true"),
+    ],
+    "count the votes of a majority that was replaced": [
+        (ELECTION, "is_some_and(|it| it.1 >= round.0)", "is_some_and(|_| false)"),
     ],
     "believe a forged release": [
         ("node/src/master/seals.rs", "self.key.is_none() || seal.is_some_and", "true || seal.is_some_and"),
@@ -321,6 +325,7 @@ FOR_THE_SIMULATION_ONLY = {
     "report a roster before it is saved",
     "confirm a change that no quorum has saved",
     "go on while another master is silent",
+    "count the votes of a majority that was replaced",
     "believe a forged release",
     "believe a forged vote",
     "take the validation part out of the spare",
@@ -337,6 +342,7 @@ ONLY_IN = {
     "no cap": "capped peers",
     "master is silent": "unheard releases",
     "a forged": "forgeries",
+    "was replaced": "replacements",
     "peer|receipt|owed": "peers",
 }
 

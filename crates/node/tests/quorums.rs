@@ -659,6 +659,36 @@ fn a_majority_that_was_replaced_one_by_one_does_not_split_the_job() {
     assert!(!far.status().leads);
 }
 
+/// A machine hangs and is evicted. Another is added under its name, and then the first wakes.
+#[test]
+fn a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name() {
+    let (mut near, running) = (leading(2), [W0, W1, RESTARTED]);
+    near.greet_as(RESTARTED, "w2", WORKER, listing_two(Voter::default()));
+    near.answer_polls(&running);
+    near.say(OPERATOR, &change(&["w2"], &[], false));
+    for &link in running.iter().cycle().take(30) {
+        let goals =
+            near.orders_to(link).filter_map(|it| if let Order::Direct(it) = it { it.goal } else { None });
+        let progress =
+            Some(GoalProgress { goal: goals.last().unwrap().id, ready: Some(0), ..Default::default() });
+        let (roster_version, asking) = (near.roster_of(link).version, Some(1));
+        let ready =
+            WorkerReport { release_serial: 1, roster_version, asking, progress, ..Default::default() };
+        near.say(link, &ToMaster::Worker(ready));
+        if link == RESTARTED {
+            running.iter().for_each(|&link| near.vote(link));
+        }
+    }
+    assert_eq!(near.status().released_members.unwrap().count(), 3);
+
+    let mut far =
+        Stage::start(config(3), Some(Record { term: 2, ..record() }), AnyLedger { is_shared: false });
+    come_as_before(&mut far, 1, restarts_told_to(&near, W1));
+    come_as_before(&mut far, 2, Vec::new());
+    far.answer_polls(&[W1, W2]);
+    assert!(!far.status().leads);
+}
+
 /// If each side of a cut could make up its other half, both would lead.
 #[test]
 fn half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders() {

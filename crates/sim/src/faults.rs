@@ -6,7 +6,7 @@ use bytes::Bytes;
 use reshuffle_node::Time;
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
-    control::{FromMaster, Order, Term},
+    control::{FromMaster, Order, Term, ToMaster},
     message,
 };
 
@@ -53,6 +53,10 @@ pub enum Fault {
     UnheardRelease,
     /// Somebody with a worker's key makes up a release, a vote or a term. Only in jobs that are aimed at it.
     Forgery,
+    /// Most workers are replaced, while their old processes are only frozen. Only in jobs that are aimed at it.
+    Replace,
+    /// Those processes call a master.
+    WakeReplaced,
 }
 
 impl Fault {
@@ -92,6 +96,8 @@ pub struct Injection {
     /// The serial of the last release that any master has sent, and whether the next is to go unheard.
     pub last_release: u64,
     pub awaits_release: bool,
+    /// The hellos of processes that were replaced, with how many releases there had been.
+    pub frozen: Vec<(u64, ToMaster)>,
     pub first_welcome: Option<(Term, Bytes)>,
 }
 

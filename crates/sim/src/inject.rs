@@ -125,6 +125,8 @@ impl World {
                 self.repair_after(lasts, Repair::Corpus);
             }
             Fault::UnheardRelease => self.injection.awaits_release = true,
+            Fault::Replace => self.replace_most_workers(lasts)?,
+            Fault::WakeReplaced => self.wake_replaced_workers(),
             Fault::Forgery => self.forge_hello(),
             Fault::Launch => self.launch(lasts)?,
             Fault::Join | Fault::Leave => {

@@ -32,6 +32,7 @@ mod processes;
 mod random;
 mod recording;
 mod relaunch;
+mod replaced;
 mod run;
 mod scenario;
 mod split;
@@ -44,7 +45,7 @@ pub use self::{
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
         FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
-        FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED,
-        FIRST_VALIDATION_SEED,
+        FIRST_MULTICAST_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED,
+        FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED,
     },
 };

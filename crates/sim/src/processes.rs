@@ -14,11 +14,15 @@ use reshuffle_node::{
 };
 use reshuffle_plan::DiskLimit;
 use reshuffle_store::{OpenError, Snapshot};
-use reshuffle_wire::local::{LocalRank, NO_LEASE};
+use reshuffle_wire::{
+    control::ToMaster,
+    local::{LocalRank, NO_LEASE},
+};
 
 use crate::{
     clients::{Folder, Operator, Trainer, TrainerConfig},
     corpus::{InlineSender, MemoryCorpus},
+    faults::Fault,
     judge::Verdict,
     network::{Host, Packet},
     pool::SimulatedPool,
@@ -182,10 +186,33 @@ impl World {
         Ok(())
     }
 
+    /// After a record was lost, a master may have to ask whether a worker's folder is the job's.
+    fn vouch_for_a_folder(&mut self) {
+        let was_lost =
+            [Fault::LoseRecord, Fault::OlderRecord].iter().any(|it| self.injection.counts.contains_key(it));
+        if !was_lost || !self.injection.is_over {
+            return;
+        }
+        for master in (0..self.scenario.masters).map(Host::Master) {
+            let vitals = self.processes.get(&master).and_then(|it| it.machine.as_ref()?.vitals(self.now));
+            let Some(Vitals::Leader(status)) = vitals else { continue };
+            if status
+                .next
+                .and_then(|it| it.blocked)
+                .is_some_and(|line| line.contains("go on from that folder"))
+            {
+                let word = ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true };
+                self.requests.borrow_mut().push((master, word));
+                self.wake(Host::Operator, self.now);
+            }
+        }
+    }
+
     /// An operator restarts a worker with more disk, if it says that it needs that and really does.
     /// If the job has had to begin anew, one that remembers the run before is wiped.
     pub fn act_as_operator(&mut self) -> Verdict {
         self.after(OPERATOR_LOOKS_EVERY, Event::OperatorLooks);
+        self.vouch_for_a_folder();
         for worker in 0..self.folders.len() {
             let host = Host::Worker(worker);
             let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));

@@ -39,6 +39,9 @@ pub const FIRST_CAPPED_PEERS_SEED: u64 = 6_000_000_000;
 /// From here on, somebody with a worker's key lies to rival masters.
 pub const FIRST_FORGERY_SEED: u64 = 7_000_000_000;
 
+/// In jobs from this seed on, workers that were replaced wake and call a master.
+pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -109,6 +112,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_REPLACEMENT_SEED.. => return Self::replacements(random),
             FIRST_FORGERY_SEED.. => return Self::forgeries(random),
             FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
             FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
@@ -351,6 +355,18 @@ impl Scenario {
         scenario.faults.retain(|fault| !matches!(fault, Fault::LoseRecord | Fault::OlderRecord));
         scenario.faults.extend([Fault::Forgery; 2]);
         scenario
+    }
+
+    /// No record is lost, since a standby that has lost its own must believe such workers.
+    fn replacements(random: &mut Random) -> Self {
+        let mut faults = vec![Fault::Replace, Fault::WakeReplaced, Fault::WakeReplaced, Fault::WakeReplaced];
+        faults.push(random.pick(&[Fault::KillMaster, Fault::PauseMaster, Fault::Kill, Fault::Reset]));
+        Self {
+            faults,
+            fault_gap: random.millis(2000..6000),
+            faults_last: (Duration::from_secs(60), 40),
+            ..Self::rival_masters(random)
+        }
     }
 
     /// Both an old launch and a new one are likely to have all that it takes to evict workers and release epochs.

@@ -1,7 +1,7 @@
 use reshuffle_sim::{
     FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED,
-    FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED, Fault, run,
-    sweep,
+    FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED,
+    FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -41,6 +41,13 @@ fn a_release_that_nobody_heard_of_is_not_contradicted() {
 #[test]
 fn no_forgery_changes_what_is_released() {
     assert!(faults_of_passing(FIRST_FORGERY_SEED..FIRST_FORGERY_SEED + 50).contains(&Fault::Forgery));
+}
+
+#[test]
+fn replaced_workers_that_wake_elect_nobody() {
+    assert!(
+        faults_of_passing(FIRST_REPLACEMENT_SEED..FIRST_REPLACEMENT_SEED + 30).contains(&Fault::WakeReplaced)
+    );
 }
 
 #[test]

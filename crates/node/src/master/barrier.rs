@@ -49,7 +49,7 @@ impl Master {
             return;
         }
         // The poll must go out at once, while all that is still so.
-        if !self.hears_quorum(now) {
+        if !self.hears_quorum(now) || !self.introduce_joiners() {
             return;
         }
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);

@@ -35,8 +35,10 @@ pub struct Election {
     proposal: Option<Proposal>,
     /// The last of its own that it has taken back.
     withdrawn: Option<(u64, Ballot, bool)>,
-    /// The last that it knows of, for each voter.
+    /// The last that it knows of, for each voter or member.
     restarts: BTreeMap<String, Restart>,
+    /// The members that have no vote yet, as every poll has named them since the round in each.
+    joiners: Vec<Restart>,
     fresh_start: Option<FreshStart>,
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
@@ -80,6 +82,7 @@ impl Election {
             proposal: None,
             withdrawn: None,
             restarts: BTreeMap::new(),
+            joiners: Vec::new(),
             fresh_start: None,
             round,
             confirmed: None,
@@ -105,6 +108,7 @@ impl Election {
 
     /// Forgets any claim to lead.
     pub fn resign(&mut self) {
+        self.joiners.clear();
         self.enter(Phase::Waiting, RoundState::Closed);
     }
 
@@ -228,7 +232,7 @@ impl Master {
         for restart in restarts {
             let Restart(name, _, round) = &restart;
             let is_later = self.election.restarts.get(name).is_none_or(|known| known.2 < *round);
-            if is_later && round.0 <= self.election.highest_term && self.electorate.voters().contains(name) {
+            if is_later && round.0 <= self.election.highest_term && self.has_or_will_have_a_vote(name) {
                 self.election.restarts.insert(name.clone(), restart);
             }
         }
@@ -408,8 +412,8 @@ impl Master {
         let (master, proposal) = (self.election.incarnation, self.proposal_to_send());
         let sent = self.next_proposal().filter(|_| proposal.is_some());
         let seal = sent.and_then(|proposal| self.sealer.seal_proposal(self.job, proposal));
-        let poll =
-            Poll { round, master, proposal, seal, restarts: self.note_restarts(round), fresh_start: None };
+        let restarts = [self.note_restarts(round), self.note_joiners(round)].concat();
+        let poll = Poll { round, master, proposal, seal, restarts, fresh_start: None };
         let mut orders = Vec::new();
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome) {
             slot.votes.polled = round;
@@ -427,7 +431,9 @@ impl Master {
     /// The voters that this round is to catch up. None if all have restarted, as at the start of a job: that
     /// is a [`FreshStart`].
     fn note_restarts(&mut self, round: u64) -> Vec<Restart> {
-        self.election.restarts.retain(|name, _| self.electorate.voters().contains(name));
+        let mut known = std::mem::take(&mut self.election.restarts);
+        known.retain(|name, _| self.has_or_will_have_a_vote(name));
+        self.election.restarts = known;
         let round = RoundId(self.record.term, self.election.incarnation, round);
         let voters = self.workers.iter().filter(|(_, slot)| slot.told.welcome && slot.rights.is_voter);
         if !voters.clone().any(|(_, slot)| slot.votes.is_caught_up()) {
@@ -440,6 +446,46 @@ impl Master {
             .collect();
         self.election.restarts.extend(restarts.iter().map(|restart| (restart.0.clone(), restart.clone())));
         restarts
+    }
+
+    fn has_or_will_have_a_vote(&self, name: &String) -> bool {
+        self.electorate.voters().contains(name) || self.record.state.roster.members.contains(name)
+    }
+
+    fn joiners(&self) -> impl Iterator<Item = (&String, Incarnation)> {
+        let joiners = self.members().filter(|(_, slot)| !slot.rights.is_voter && slot.link.is_some());
+        joiners.filter_map(|(name, slot)| Some((name, slot.incarnation?)))
+    }
+
+    fn has_named_the_joiners(&self) -> bool {
+        self.joiners().eq(self.election.joiners.iter().map(|Restart(name, process, _)| (name, *process)))
+    }
+
+    /// A process that had one of their names before it was evicted or removed may still run, and be caught up.
+    fn note_joiners(&mut self, round: u64) -> Vec<Restart> {
+        if !self.has_named_the_joiners() {
+            let round = RoundId(self.record.term, self.election.incarnation, round);
+            self.election.joiners =
+                self.joiners().map(|(name, process)| Restart(name.clone(), process, round)).collect();
+        }
+        let joiners = self.election.joiners.clone();
+        self.election.restarts.extend(joiners.iter().map(|joiner| (joiner.0.clone(), joiner.clone())));
+        joiners
+    }
+
+    /// Whether every member knows which processes the next release gives a vote to. If not, they are told.
+    pub(super) fn introduce_joiners(&mut self) -> bool {
+        if self.joiners().next().is_none() {
+            return true;
+        }
+        let named = self.election.joiners.first().filter(|_| self.has_named_the_joiners());
+        let since = named.map_or(u64::MAX, |Restart(_, _, round)| round.2);
+        if self.members().any(|(_, slot)| slot.votes.polled < since)
+            && self.election.round.state == RoundState::Closed
+        {
+            self.election.round.state = RoundState::Due;
+        }
+        self.members().all(|(_, slot)| slot.votes.answered >= since)
     }
 
     fn proposal_to_send(&self) -> Option<(u64, Option<ProposedRelease>)> {
