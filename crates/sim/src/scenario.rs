@@ -39,6 +39,9 @@ pub const FIRST_CAPPED_PEERS_SEED: u64 = 6_000_000_000;
 /// From here on, somebody with a worker's key lies to rival masters.
 pub const FIRST_FORGERY_SEED: u64 = 7_000_000_000;
 
+/// From here on, an operator keeps changing the members at rival masters.
+pub const FIRST_OPERATOR_SEED: u64 = 8_000_000_000;
+
 /// In jobs from this seed on, workers that were replaced wake and call a master.
 pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
 
@@ -113,6 +116,7 @@ impl Scenario {
         let random = &mut Random::new(seed, "scenario");
         match seed {
             FIRST_REPLACEMENT_SEED.. => return Self::replacements(random),
+            FIRST_OPERATOR_SEED.. => return Self::busy_operator(random),
             FIRST_FORGERY_SEED.. => return Self::forgeries(random),
             FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
             FIRST_UNHEARD_RELEASE_SEED.. => return Self::unheard_releases(random),
@@ -355,6 +359,13 @@ impl Scenario {
         scenario.faults.retain(|fault| !matches!(fault, Fault::LoseRecord | Fault::OlderRecord));
         scenario.faults.extend([Fault::Forgery; 2]);
         scenario
+    }
+
+    /// Elsewhere an operator seldom removes so many that a minority is left.
+    fn busy_operator(random: &mut Random) -> Self {
+        let mut scenario = Self::rival_masters(random);
+        scenario.faults.extend([Fault::Leave, Fault::Leave, Fault::Join]);
+        Self { fault_gap: random.millis(200..1000), ..scenario }
     }
 
     /// No record is lost, since a standby that has lost its own must believe such workers.
