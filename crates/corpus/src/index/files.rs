@@ -118,10 +118,12 @@ pub fn index(
             "leaving out {entries} entries of {shards}: they are hidden, have no extension, or lie in a __folder__"
         ));
     }
+    // No later listing may pass for this one, if a file was not read as it was listed.
+    let is_in_question = indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
-        fingerprint,
+        fingerprint: fingerprint ^ u128::from(is_in_question),
         without_samples: without_samples.map(|it| it.file.clone()).collect(),
         staged: staged.collect(),
         compressor: reshuffle_compression::compressor(),

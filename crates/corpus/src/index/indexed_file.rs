@@ -33,12 +33,14 @@ impl IndexedFile {
     /// A file that is replaced meanwhile would give a mixture of its versions. But new times may also mean a mere
     /// `chmod`, or a file system that makes them up, so a second pass decides.
     pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
-        let (Input { source, file, .. }, indexed) = (input, Self::read_once(input, context, staging)?);
+        let (Input { source, file, .. }, mut indexed) = (input, Self::read_once(input, context, staging)?);
         if !source.is_as_listed(file) {
             let uncounted = Input { source, file, meter: &ProgressMeter::new(&|_| ()) };
             if Self::read_once(uncounted, context, None)?.samples != indexed.samples {
                 return Err(source.changed(&file.path, Change::Modified));
             }
+            // The version that was listed may come back, as behind a link, and these need not be its samples.
+            indexed.file.stamp.version.clear();
         }
         Ok(indexed)
     }

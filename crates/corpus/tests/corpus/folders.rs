@@ -8,7 +8,7 @@ use std::{
     process::Command,
     sync::Once,
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, index};
@@ -119,6 +119,32 @@ fn a_file_that_is_only_copied_while_it_is_indexed_is_taken() {
         corpus.put("a", noise(0, 700_000));
         let manifest = index_and_replace(&corpus, "a", &noise(0, 700_000)).unwrap();
         assert!(read_all(&corpus.location, &manifest)[&b"a"[..]] == noise(0, 700_000));
+    });
+}
+
+#[test]
+fn a_link_that_led_elsewhere_only_while_it_was_indexed_is_noticed() {
+    in_folder(|corpus| {
+        let link_to = |name: &str| {
+            _ = fs::remove_file(corpus.root.join("a"));
+            symlink(corpus.scratch.join(name), corpus.root.join("a")).unwrap();
+        };
+        for name in ["old", "new"] {
+            fs::write(corpus.scratch.join(name), name).unwrap();
+        }
+        // Files that are written within one tick of the clock have the same times.
+        fs::File::open(corpus.scratch.join("old")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        link_to("old");
+        let once_listed = |progress: IndexProgress| {
+            if (progress.stage, progress.bytes) == (IndexStage::Hashing, 0) {
+                link_to("new");
+            }
+        };
+        index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &once_listed).unwrap();
+        link_to("old");
+        assert_refused(corpus.index(), &[&corpus.name("a"), "changed"]);
+        corpus.refresh().0.unwrap();
+        assert_eq!(corpus.samples()[&b"a"[..]], b"old");
     });
 }
 
