@@ -16,10 +16,19 @@ for ever, and its worker asked nobody else. And a sender holds its whole stream 
   Senders that name the same file hold the stream as before.
 
 **What it cost.** A hang costs 30 s. A transient error drops the answers that were ready, and workers ask again. What is skipped is sent plain, so if the whole corpus vanishes under several
-senders, that epoch may cost a pass. `status` says that the job waits for you while every sender lacks a file, even if together they keep it going. `SendSegments` has a new field.
+senders, that epoch may cost a pass. `SendSegments` has a new field.
 
 **Tests.** `a_sender_whose_manifest_hangs_answers_with_no_fingerprints`, `a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_slow` and `a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked` in
 `crates/node/tests/sent_bursts.rs`; `test_two_senders_that_each_lack_other_files_do_the_work_together` in `tests/test_blocked.py`.
+
+## A false alarm
+
+**How it showed.** `status` said that the job waited for you while every sender lacked a file, even if together they kept it going. `bench` would end there.
+
+**The fix.** Each sender names only one file, so the master cannot know whether they lack another in common. If they name different ones, it goes by the workers: the job is blocked once trainers have waited for 5 s in which
+no worker got anything. Each sender's own problem is shown at once, as before.
+
+**Test.** `test_two_senders_with_partial_copies_block_the_job_only_with_a_file_that_both_lack` in `tests/test_blocked.py`.
 
 ## Bad sectors at every sender
 

@@ -20,7 +20,7 @@ use rustix::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::{error::ClientError, wait::OnWait};
+use crate::{error::ClientError, holdings, wait::OnWait};
 
 /// The number of a user whose worker is trusted wherever it listens.
 const WORKER_USER: &str = "RESHUFFLE_WORKER_USER";
@@ -105,6 +105,11 @@ impl<'a> Exchange<'a> {
         self.send(request).is_ok()
     }
 
+    /// Does only what comes before any request, once. Returns whether it could.
+    pub fn greet(&mut self) -> bool {
+        self.open().is_ok()
+    }
+
     pub fn protocol_error(&self) -> ClientError {
         ClientError::Protocol { socket: self.socket.into() }
     }
@@ -129,8 +134,17 @@ impl<'a> Exchange<'a> {
     }
 
     fn send(&mut self, request: &Request) -> Result<Socket, Failure> {
-        let stream = connect_to(self.socket).map_err(Failure::Lost)?;
+        let stream = self.open()?;
         self.send_on(&stream, request).map(|()| stream)
+    }
+
+    /// Connects, and tells a worker that has restarted what this process was handed.
+    fn open(&mut self) -> Result<Socket, Failure> {
+        let stream = connect_to(self.socket).map_err(Failure::Lost)?;
+        for holding in holdings::news_for(self.socket) {
+            self.send_on(&stream, &holding)?;
+        }
+        Ok(stream)
     }
 
     fn send_on(&mut self, stream: &Socket, request: &Request) -> Result<(), Failure> {
