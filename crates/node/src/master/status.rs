@@ -110,9 +110,10 @@ impl Master {
             let report = slot.report.as_ref().filter(|report| report.is_blocked)?;
             Some(format!("worker {name} {}", report.problem.as_ref()?))
         });
-        // One sender with a good copy of the corpus is enough.
-        let all_senders = self.senders().all(|(_, report)| report.is_blocked);
-        let sender = self.senders().find_map(|(_, report)| report.problem.clone()).filter(|_| all_senders);
+        let sender = self
+            .senders()
+            .find_map(|(_, report)| report.problem.clone())
+            .filter(|_| self.senders_are_blocked(now));
         self.stepped_down(now).or(sender).or(worker).or_else(|| self.eviction_withheld.clone())
     }
 
