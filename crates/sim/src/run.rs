@@ -190,8 +190,9 @@ impl World {
             ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
             // Two streams lie between an early release and a normal one. Where a pass is long, the first is allowed one.
             let filling = (self.now - began).min(self.scenario.long_pass.unwrap_or_default());
-            let is_released =
-                self.run_until(began + filling + deadline, |world| world.releases() > before)?;
+            let is_released = self
+                .run_until(began + filling + deadline, |world| world.releases() > before)?
+                || self.run_until(self.now + self.time_for_repeats(), |world| world.releases() > before)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
         let before = self.releases();
@@ -199,6 +200,19 @@ impl World {
         let was_read = self.run_until(self.now + deadline, is_over)?;
         ensure!(was_read, "stuck: all faults have ended, but a trainer cannot read its slice");
         Ok(())
+    }
+
+    /// The cap is chosen for one pass. But the rest of an epoch may give a sample to each of far more members than the
+    /// corpus has samples, and on so slow a link their pings take half of it.
+    fn time_for_repeats(&self) -> Duration {
+        let record = self.leader.and_then(|leader| self.ledger_store(leader).borrow().record.clone());
+        let state =
+            record.map(|it| it.state).filter(|it| it.coming().is_some_and(|it| it.checkpoint.is_some()));
+        let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else {
+            return Duration::ZERO;
+        };
+        let repeats = u64::from(state.roster.members.count().saturating_sub(state.spec.sizes.samples()));
+        Duration::from_secs(2 * 8 * repeats * state.spec.sizes.largest() / cap)
     }
 
     fn all_have_read(&self) -> bool {
