@@ -225,10 +225,35 @@ def test_a_page_that_overstates_its_count_is_named(folder, footer, version, enco
     assert_refused(["index", folder], "a.parquet", "counts more values")
 
 
-def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
-    (folder / "a.jpg").write_bytes(b"x" * (4096 - 512))
-    subprocess.run(["tar", "-b", "1000", "-cf", "0.tar", "--remove-files", "a.jpg"], cwd=folder, check=True)
+def shard_with_a_long_record(folder, contents, *flags):
+    (folder / "a.jpg").write_bytes(contents)
+    subprocess.run(["tar", *flags, "-cf", "0.tar", "--remove-files", "a.jpg"], cwd=folder, check=True)
+    return folder / "0.tar"
+
+
+@pytest.mark.parametrize("form", ["gnu", "pax", "ustar"])
+def test_a_shard_with_an_unusual_blocking_factor_is_read(folder, form):
+    shard_with_a_long_record(folder, b"x" * 1000, "-b", "126", f"--format={form}")
     assert indexed(folder)[0] == 1
+
+
+def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
+    shard_with_a_long_record(folder, b"x" * (4096 - 512), "-b", "1000")
+    assert indexed(folder)[0] == 1
+
+
+def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):
+    sound = shard_with_a_long_record(folder, b"x" * (4096 - 512), "-b", "1000").read_bytes()
+    rest = tarfile.TarInfo("b.jpg")
+    rest.size = len(sound) - 4096 - 512 - 1024
+    whole = sound[:4096] + rest.tobuf(tarfile.GNU_FORMAT) + b"y" * rest.size + bytes(1024)
+    (folder / "0.tar").write_bytes(whole)
+    assert indexed(folder)[0] == 2
+    assert whole[:4096].ljust(len(whole), b"\0") == sound
+    (folder / "0.tar").unlink()
+    (folder / "1.tar").write_bytes(sound)
+    assert_refused(plan_of(folder), folder / "1.tar", "zeros")
+    assert indexed(folder, "--corpus-rules", "0.1.0")[0] == 1
 
 
 def test_the_top_index_of_mds_says_which_shards_count(folder):
@@ -345,6 +370,30 @@ def test_a_bomb_whose_footer_hides_its_size_is_named_before_it_takes_all_memory(
     limited = ["env", "RAYON_NUM_THREADS=2", "prlimit", "--data=3000000000", "--core=0"]
     done = subprocess.run([*limited, "reshuffle", "index", folder], capture_output=True, text=True)
     assert f"{path} has a sample of over" in done.stderr
+
+
+def parquet_that_claims(values, unpacked_bytes=None):
+    """One row in each of 8 columns, whose footer, page and two runs of deltas agree on so many `values`."""
+    number = lambda it: varint(2 * it)  # noqa: E731
+    page = 2 * (varint(1 << 30) + b"\x01" + varint(values) + b"\0\0\0")
+    sizes = b"\x15" + number(unpacked_bytes or len(page)) + b"\x15" + number(len(page))
+    chunk = b"\x15\0" + sizes + b"\x2c\x15" + number(values) + b"\x15\x0e\x15\x06\x15\x06\0\0" + page
+    schema, columns = b"\x48\x01r\x15\x10\0", b""
+    for at, name in enumerate(bytes([letter]) for letter in b"abcdefgh"):
+        schema += b"\x15\x0c\x25\0\x18\x01" + name + b"\0"
+        columns += b"\x26\0\x1c\x15\x0c\x19\x15\x0e\x19\x18\x01" + name
+        columns += b"\x15" + number(bool(unpacked_bytes)) + b"\x16" + number(values)
+        columns += 2 * (b"\x16" + number(len(chunk))) + b"\x26" + number(4 + at * len(chunk)) + b"\0\0"
+    footer = b"\x15\x02\x19\x9c" + schema + b"\x16\x02\x19\x1c\x19\x8c" + columns + b"\x16\0\x16\x02\0\0"
+    return b"PAR1" + 8 * chunk + footer + len(footer).to_bytes(4, "little") + b"PAR1"
+
+
+@pytest.mark.parametrize("claims", [(32_000_000,), (1, 2**31 - 1)])
+def test_a_file_that_lies_alike_everywhere_is_named_before_it_takes_all_memory(folder, claims):
+    (folder / "a.parquet").write_bytes(parquet_that_claims(*claims))
+    limited = ["env", "RAYON_NUM_THREADS=2", "prlimit", "--data=1500000000", "--core=0"]
+    done = subprocess.run([*limited, "reshuffle", "index", folder], capture_output=True, text=True)
+    assert re.search("a.parquet .* bomb", done.stderr), done.stderr
 
 
 def huge_tar_entry(path):

@@ -58,9 +58,7 @@ def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, l
 
 
 @pytest.mark.parametrize(("transport", "room"), [("relay", 1.0), ("peers", 100)])
-def test_the_larger_budget_of_a_heavy_tail_does_not_fill_the_file_system(
-    up, disks, tmp_path, transport, room
-):
+def test_a_heavy_tail_does_not_fill_the_file_system(up, disks, tmp_path, transport, room):
     corpus = write_corpus(tmp_path / "tailed", 160, 100_000) | {"heavy": bytes(4_000_000)}
     (tmp_path / "tailed/heavy").write_bytes(corpus["heavy"])
     corpus_bytes = sum(map(len, corpus.values()))

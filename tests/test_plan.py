@@ -23,6 +23,11 @@ def ask(words):
     return json.loads(done.stdout)
 
 
+def assert_at_most_half(job, skips=1):
+    for epoch in ask(f"bench {job}")["epochs"][skips:]:
+        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+
+
 @pytest.mark.parametrize(
     "flags", [*(f"--scheme {scheme}" for scheme in SCHEMES), "--sigma 1", "--disk 7MB", "--spare 0.5"]
 )
@@ -83,6 +88,16 @@ def test_idle_time_is_forecast_for_each_choice_of_early_start_and_discarding():
     assert both["first_batch_s"] < plain["first_batch_s"] / 100
     assert both["wait_s"] == 0 < plain["wait_s"]
     assert f"{both['idle_s']:.2f} s" in run(job).stdout
+
+
+def test_each_wait_lasts_until_the_slice_has_been_read_back():
+    job = "plan --workers 8 --samples 800 --sample-size 1MB --train-s 600"
+    waits = [
+        {row["wait_s"] for row in ask(f"{job} --disk-rate 50MB/s {flags}")["idle"] if row["discard"]}
+        for flags in ["", "--trust-hashes-for 30d"]
+    ]
+    assert min(waits[0]) == 2 > 10 * max(waits[1])
+    assert "read back its 100 MB" in run(job).stdout
 
 
 def test_a_folder_is_planned_from_its_real_sizes(tmp_path, corpus, monkeypatch):
@@ -162,49 +177,77 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
     "job",
     [
         "--workers 8 --samples 16000 --sample-size 32 --epochs 5",
+        "--workers 8 --samples 16000 --sample-size 16 --epochs 4",
         # A lane restarts in epoch 16663, and is sent plain.
         "--workers 8 --samples 16000 --sample-size 60 --first-epoch 16660 --epochs 6",
         "--workers 4 --samples 8000 --sample-size 60 --epochs 4 --scheme lookahead",
     ],
 )
 def test_tiny_rows_cost_at_most_half(job):
-    for epoch in ask(f"bench {job}")["epochs"][1:]:
-        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+    assert_at_most_half(job)
 
 
 @pytest.mark.parametrize("job", ["--workers 16 --samples 256", "--workers 8 --samples 128"])
-def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
+def test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning_names(job):
     job += " --sigma 2 --sample-size 20000"
-    assert "more room than the spare" in run(f"plan {job}").stderr
-    for epoch in ask(f"bench {job} --epochs 12")["epochs"][1:]:
-        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+    (disk,) = re.findall(r"half of uncoded .* --disk (\d+)", run(f"plan {job}").stderr)
+    assert_at_most_half(f"{job} --disk {disk} --epochs 12")
 
 
 @pytest.mark.parametrize(
     "job",
     [
-        "--workers 5 --samples 100 --sigma 1",
-        "--workers 17 --samples 203 --sigma 1",
-        "--workers 16 --samples 256 --sigma 2 --transport peers --scheme ring",
+        "--workers 3 --samples 144 --sigma 1.9 --seed 9 --first-epoch 240",
+        "--workers 4 --samples 152 --sigma 1.3 --seed 3 --first-epoch 152",
+        "--workers 4 --samples 400 --sigma 2",
     ],
 )
+def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
+    """The first two are those of the case shuffle/rare_epoch_over_half."""
+    assert_at_most_half(f"{job} --sample-size 200000 --epochs 12")
+
+
+@pytest.mark.parametrize("job", ["--workers 5 --samples 100", "--workers 17 --samples 203"])
 def test_other_uneven_samples_keep_the_usual_budget(job):
-    job = f"plan {job} --sample-size 20000"
-    assert "more room than the spare" not in run(job).stderr
-    if "peers" not in job:
-        forecast = ask(job)
-        assert forecast["payload_bytes"] > 0
-        assert forecast["peak_disk_slices"] < 4.5
+    forecast = ask(f"plan {job} --sigma 1 --sample-size 20000")
+    assert forecast["payload_bytes"] > 0
+    assert forecast["peak_disk_slices"] < 4.5
 
 
-@pytest.mark.parametrize(
-    "job",
-    ["--workers 3 --samples 144 --sigma 1.9 --seed 9", "--workers 4 --samples 152 --sigma 1.3 --seed 3"],
-)
-def test_a_rare_epoch_over_half_among_few_workers_is_warned_of(job):
-    job = f"plan {job} --sample-size 200000"
-    assert "half of uncoded" in run(job).stderr or "more room than the spare" in run(job).stderr
-    assert "half of uncoded" not in run(f"{job} --disk 1GB").stderr
+@pytest.mark.parametrize("spare", [4, 8])
+def test_a_spare_above_the_disk_costs_at_most_half(spare):
+    assert_at_most_half(
+        f"--workers 16 --samples 3200 --sample-size 10000 --disk 6MB --spare {spare} --keep-spare --epochs 10"
+    )
+
+
+def test_the_first_epoch_costs_at_most_half():
+    """The case shuffle/first_epoch. Disks start empty, so every byte must cross the link once."""
+    assert_at_most_half("--workers 8 --samples 800 --sample-size 4000 --epochs 3", skips=0)
+
+
+@pytest.mark.parametrize("disk", ["default", "1500kB"])
+def test_samples_of_several_slices_cost_at_most_half(disk):
+    """The case shuffle/samples_of_several_slices. No disk but its owner's has room for such a sample."""
+    flags = "" if disk == "default" else f"--disk {disk}"
+    assert_at_most_half(f"--workers 16 --samples 256 --sigma 2 --sample-size 20000 --epochs 30 {flags}")
+
+
+def test_a_sample_of_nearly_a_slice_costs_at_most_half():
+    """What is left of the case shuffle/few_workers_over_half. The lane of such a sample outweighs the others."""
+    assert_at_most_half("--workers 6 --samples 120 --sigma 1.5 --sample-size 20000 --epochs 60")
+
+
+def test_rows_of_a_few_bytes_cost_at_most_half():
+    """What is left of the case shuffle/rows_below_their_labels. A ring's hash alone weighs four such rows."""
+    assert_at_most_half("--workers 8 --samples 16000 --sample-size 8 --epochs 4")
+
+
+def test_structured_costs_at_most_half_when_it_deals_afresh():
+    """The case shuffle/structured_over_half."""
+    assert_at_most_half(
+        "--workers 8 --samples 1600 --sample-size 20KB --first-epoch 1022 --epochs 4 --scheme structured"
+    )
 
 
 def test_the_part_of_a_disk_that_validation_takes_is_no_spare(tmp_path):
@@ -223,10 +266,15 @@ def test_on_disks_below_the_layout_the_forecast_is_of_a_job_that_has_settled():
     assert ask(job)["link_bytes"] == pytest.approx((late - early) / 52, rel=0.05)
 
 
-def test_a_forecast_for_a_few_large_samples_says_that_it_may_be_low():
-    job = "plan --workers 16 --samples 64 --json --sample-size"
-    assert "too low" in run(f"{job} 3MB").stderr
-    assert "too low" not in run(f"{job} 300kB").stderr
+@pytest.mark.parametrize(
+    "job",
+    ["--workers 16 --samples 64 --sample-size 3MB", "--workers 6 --samples 36 --sample-size 5MB --spare 0.5"],
+)
+def test_plan_holds_for_a_few_samples_of_several_blocks_each(job):
+    """The first is the case shuffle/plan_too_low_for_large_samples."""
+    plan = ask(f"plan {job} --epochs 12")
+    _, *later = ask(f"bench {job} --epochs 13")["epochs"]
+    assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 12, rel=0.05)
 
 
 @pytest.mark.parametrize(

@@ -114,16 +114,6 @@ def _hold_out(corpus, folder):
     return {key: sample for key, sample in corpus.items() if key not in split}, split
 
 
-def _budget_for_uneven_sizes(sizes, workers, job):
-    """The one exception that docs/promises.md makes to the default budget, or else 0."""
-    total = max(sum(sizes), 1)
-    unevenness = len(sizes) * sum(size**2 for size in sizes) / total**2
-    is_heavy = unevenness > 6 and (unevenness - 1) * workers / len(sizes) > 0.5**2
-    if not is_heavy or job["scheme"] != "ring" or job["spare"] < 2 or job.get("transport") == "peers":
-        return 0
-    return min(total, (1 + job["spare"]) * (total / workers + max(sizes)))
-
-
 def _judge_rest(left, slices, members):
     """Yields how `slices` fail to be a division of what workers had `left` among so many members."""
     untrained, dealt = (Counter(key for keys in it.values() for key in keys) for it in (left, slices))
@@ -449,9 +439,6 @@ class Checker:
         largest_budget = (
             sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * corpus_bytes / fewest
         )
-        largest_budget = max(
-            largest_budget, *(self._least_budget(count) for count in range(fewest, self._most_members() + 1))
-        )
         # While the members change, a worker keeps its validation part under both memberships.
         held_out = sorted((size for size, _ in self.split.values()), reverse=True)
         largest_budget += sum(held_out[: 2 * math.ceil(len(held_out) / fewest)])
@@ -553,15 +540,7 @@ class Checker:
         fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
         part = self.validation_parts.get(around[0].members, {}).get(worker, self.split)
         part_bytes = sum(self.split.get(key, [0])[0] for key in part)
-        count = len(around[0].members)
-        return part_bytes + max(fullest + self.job["spare"] * corpus_bytes / count, self._least_budget(count))
-
-    def _least_budget(self, workers):
-        sizes = [size for size, _ in self.corpus.values()]
-        return _budget_for_uneven_sizes(sizes, workers, self.job)
-
-    def _most_members(self):
-        return max([len(self.job["members"]), *(len(release.members) for release in self.releases.values())])
+        return fullest + part_bytes + self.job["spare"] * corpus_bytes / len(around[0].members)
 
     def summary(self):
         whole = sum(len(release.slices) == len(release.members) for release in self.releases.values())

@@ -240,7 +240,7 @@ pub struct NodeFlags {
     /// How many workers; they are named w0, w1 and so on
     #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
     pub workers: Membership,
-    /// Each worker's budget for samples [default: its slice plus the spare, or more if sizes are very uneven]
+    /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
     /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
@@ -269,7 +269,7 @@ pub struct NodeFlags {
 
 #[derive(clap::Args)]
 pub struct DiskFlags {
-    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare, or more if sizes are very uneven]
+    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices

@@ -37,9 +37,14 @@ pub enum Caveat {
     Structured,
     #[error(
         "so many of the bytes are in a few large samples, of up to {largest_bytes} bytes, that an epoch may cost \
-         more than half of uncoded delivery, and a jump over a pass; split them, use fewer workers or raise --disk"
+         more than half of uncoded delivery, and a jump over a pass; split them, use fewer workers or give \
+         --disk {disk_bytes}"
     )]
-    UnevenSamples { largest_bytes: u64 },
+    UnevenSamples {
+        largest_bytes: u64,
+        /// A disk on which they can be coded.
+        disk_bytes: u64,
+    },
     #[error(
         "slices of {samples} samples and {bytes} bytes are so small that chance and the master's own orders may \
          take an epoch over half of uncoded delivery; use fewer workers or a larger corpus"
@@ -118,6 +123,8 @@ pub fn caveat(
     if sizes.samples() < workers.max(MIN_SAMPLES) {
         return Some(tiny_slices);
     }
+    let uneven =
+        Caveat::UnevenSamples { largest_bytes: sizes.largest(), disk_bytes: ample_disk(spec, workers, disk) };
     let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
     let outlook = model.outlook();
     if outlook == Outlook::UnderHalf {
@@ -125,10 +132,8 @@ pub fn caveat(
         let is_fickle = spec.scheme == SchemeKind::Ring
             && workers <= FEW_WORKERS
             && sizes.slice_deviation(workers) > FICKLE_DEVIATION;
-        let sure_bytes =
-            disk.or(Budget::for_uneven_sizes(spec, workers)).unwrap_or((spec.spare * slice_bytes) as u64);
-        return (is_fickle && sure_bytes < sizes.bytes())
-            .then_some(Caveat::UnevenSamples { largest_bytes: sizes.largest() });
+        let sure_bytes = disk.unwrap_or((spec.spare * slice_bytes) as u64);
+        return (is_fickle && sure_bytes < sizes.bytes()).then_some(uneven);
     }
 
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
@@ -153,10 +158,18 @@ pub fn caveat(
     Some(if !long_slices.stays_under_half() {
         Caveat::TinySamples { mean_bytes }
     } else if sizes.largest() > mean_bytes && model.stays_under_half() {
-        Caveat::UnevenSamples { largest_bytes: sizes.largest() }
+        uneven
     } else {
         tiny_slices
     })
+}
+
+/// Room for the layout if each slice had the largest sample too. Where that is too little, or `disk` has it, the corpus.
+fn ample_disk(spec: &JobSpec, workers: u32, disk: Option<u64>) -> u64 {
+    let slice_bytes = spec.sizes.bytes() / u64::from(workers) + spec.sizes.largest();
+    let bytes = ((1.0 + spec.spare) * slice_bytes as f64) as u64;
+    let may_do = workers > FEW_WORKERS && disk.is_none_or(|disk| disk < bytes);
+    if may_do { bytes.min(spec.sizes.bytes()) } else { spec.sizes.bytes() }
 }
 
 /// The fewest workers for a scaled-down copy. With fewer, each disk would hold much of the corpus, and the
@@ -179,8 +192,6 @@ struct Model {
     spare: f64,
     /// The job's own, since a copy has other lanes. It comes far too late to be planned.
     restart: Restart,
-    /// Whether the job has the larger budget for very uneven sizes. A copy must not get that by itself.
-    is_uneven: bool,
     workers: u32,
     /// Before compression, which is what the layout goes by, and as stored. In rising order of the first.
     sizes: Vec<(u64, u64)>,
@@ -205,7 +216,6 @@ impl Model {
             seed: spec.seed,
             scheme: spec.scheme,
             restart: heaviest_restart(spec),
-            is_uneven: Budget::for_uneven_sizes(spec, workers).is_some(),
             spare,
             workers,
             sizes: Vec::new(),
@@ -219,10 +229,6 @@ impl Model {
         let kept = all.min(affordable.max(least).into());
         let in_proportion = (u64::from(workers) * kept / all) as u32;
         model.workers = in_proportion.max(min_model_workers(model.copies())).min(workers);
-        if model.is_uneven {
-            // With fewer, the largest samples would be less of a slice, and the budget more of the corpus.
-            model.workers = model.workers.max(workers.min(kept as u32 / MIN_SAMPLES));
-        }
         let uncompressed = spec.sizes.uncompressed();
         for index in 0..kept {
             let samples = (index * all / kept) as u32..((index + 1) * all / kept) as u32;
@@ -246,7 +252,7 @@ impl Model {
         let size = |sample| self.sizes[sample as usize].1;
         let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
-        let mut job = Job {
+        let job = Job {
             spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
             sizes: &size,
@@ -256,9 +262,6 @@ impl Model {
             loss: 0.0,
             transport: self.transport,
         };
-        if !self.is_uneven && Budget::for_uneven_sizes(&job.spec, self.workers).is_some() {
-            job.disk.get_or_insert(((1.0 + self.spare) * slice_bytes) as u64 + job.spec.sizes.largest());
-        }
         let affordable = MAX_COPIES_PLANNED / self.copies() / self.sizes.len() as f64;
         let settling = settling_epochs(&job);
         let epochs = settling + (affordable as u32).clamp(MIN_EPOCHS, MAX_EPOCHS);
@@ -297,7 +300,7 @@ fn bytes_of_a_plain_step(job: &Job) -> f64 {
     };
     let (mut bundle, mut meter) = (Bundle::new(sizes), TrafficMeter::new(job));
     let mut sent = Vec::from_iter((0..sizes.samples()).filter_map(|sample| bundle.add(plain(sample))));
-    sent.extend(bundle.take());
+    sent.extend(bundle.rest());
     sent.iter().map(|broadcast| meter.broadcast(broadcast).link).sum()
 }
 
@@ -352,11 +355,11 @@ mod tests {
                 SizeProfile::of(1_000_000, |sample| if sample < 999_980 { 10_000 } else { tail_bytes });
             caveat(&ring(sizes), KeyBytes::default(), 240, disk, Transport::Relay)
         };
-        assert_eq!((with_tail(1_000_000, None), with_tail(1_000_000_000, None)), (None, None));
-        assert_eq!(
-            with_tail(1_000_000_000, Some(400_000_000)),
-            Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000 })
-        );
+        assert_eq!(with_tail(1_000_000, None), None);
+        for disk in [None, Some(400_000_000)] {
+            let found = with_tail(1_000_000_000, disk);
+            assert!(matches!(found, Some(Caveat::UnevenSamples { largest_bytes: 1_000_000_000, .. })));
+        }
     }
 
     /// `reshuffle bench` has shown each of these jobs with an epoch over half.

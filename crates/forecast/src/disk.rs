@@ -4,10 +4,10 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, DiskLimit, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job, network::Transport};
+use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
 
 #[derive(Default)]
 pub(crate) struct Disk {
@@ -71,14 +71,14 @@ impl Disk {
             epoch.peak_bytes = plan.budget_bytes().min(self.slice_bytes + epoch.stored_bytes);
             plan.held()
         } else {
-            let layout: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
             let mut receiving = self.begin(job, share, &[]);
             receiving.receive_before(SEGMENTS);
             let fetched = receiving.fetch();
-            let Receiving { plan, needs, stored_bytes, peak_bytes, missed, .. } = receiving;
-            let exceptions = missed + needs.lacks.len() + fetched.len();
+            let Receiving { mut plan, needs, stored_bytes, peak_bytes, missed, .. } = receiving;
+            let exceptions = missed + needs.lacks.len() + needs.resends.len() + fetched.len();
             epoch = DiskEpoch { needs, fetched, exceptions, stored_bytes, peak_bytes, ..epoch };
-            layout.into_iter().filter(|&sample| plan.holds(sample)).collect()
+            plan.take_spent();
+            plan.held()
         };
         *self = Self { held, slice, slice_bytes };
         Ok(epoch)
@@ -87,30 +87,28 @@ impl Disk {
     /// The worker's policy on the way to `share`, while trainers still read what is `pinned`.
     pub fn plan(&self, job: &Job, share: Share, pinned: &[SampleId]) -> DiskPlan {
         let owed = if share.stream == Stream::Exchange { self.slice.clone() } else { Vec::new() };
-        let disk = DiskLimit::from(job.disk);
-        let disk =
-            if matches!(job.transport, Transport::Peers) { disk.between_peers(&job.spec) } else { disk };
-        let budget = Budget::new(disk, &job.spec, job.members.count());
+        let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
         DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, budget, held, pinned, self.slice_bytes)
     }
 
     /// The disk at the start of a stream, while trainers still read what is `pinned`.
     pub fn begin<'a>(&self, job: &'a Job, share: Share, pinned: &[SampleId]) -> Receiving<'a> {
-        let arrivals = in_stream_order(&share).into();
+        let mut arrivals = offered(&share);
         let mut plan = self.plan(job, share, pinned);
         let (needs, peak_bytes) = (plan.needs(), plan.used_bytes());
+        let resent = |&sample: &SampleId| Some(Arrival::plain(plan.segment_of(sample)?, sample));
+        arrivals.extend(needs.resends.iter().filter_map(resent));
+        arrivals.sort_by_key(|arrival| arrival.segment);
         plan.take_spent();
         plan.shed_excess();
-        Receiving { job, plan, needs, arrivals, stored_bytes: 0, peak_bytes, missed: 0 }
+        Receiving { job, plan, needs, arrivals: arrivals.into(), stored_bytes: 0, peak_bytes, missed: 0 }
     }
 }
 
-fn in_stream_order(share: &Share) -> Vec<Arrival> {
+fn offered(share: &Share) -> Vec<Arrival> {
     if share.stream == Stream::Step {
-        let mut arrivals = share.arrivals.clone();
-        arrivals.sort_by_key(|arrival| arrival.segment);
-        return arrivals;
+        return share.arrivals.clone();
     }
     let mut samples: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
     samples.sort_unstable();

@@ -22,6 +22,8 @@ pub struct Training {
     /// What an epoch takes if they never wait.
     pub epoch_s: f64,
     pub epochs: u32,
+    /// A sample that was hashed longer ago than this, when they ask, is read back before the release.
+    pub trust_hashes_s: f64,
 }
 
 /// The time that each trainer waits, with one choice of the dataset's options.
@@ -42,13 +44,14 @@ pub fn idle_times(job: &Job, forecast: &Forecast, training: Training) -> Result<
     let (steps, mut times) = (first_steps(job)?, Vec::new());
     for discard in [false, true] {
         let overlap = Overlap { job, steps: &steps, epoch_s: training.epoch_s, period_s, discard };
-        let steady_wait_s = overlap.wait_s(0.0);
+        // The disk reads back while the rest of the stream comes.
+        let wait_s = |from_s| overlap.wait_s(from_s).max(read_back_s(job, training));
+        let steady_wait_s = wait_s(0.0);
         for early_start in [false, true] {
             let first_batch_s = if early_start { fill_s / f64::from(SEGMENTS) } else { fill_s };
             // Trainers that start early cannot pass the first stream, and the second begins only after it.
             let first_idle_s = first_batch_s.max(fill_s - training.epoch_s);
-            let second_wait_s =
-                if early_start { overlap.wait_s(fill_s - first_idle_s) } else { steady_wait_s };
+            let second_wait_s = if early_start { wait_s(fill_s - first_idle_s) } else { steady_wait_s };
             let later_s = match training.epochs {
                 0 | 1 => 0.0,
                 epochs => second_wait_s + f64::from(epochs - 2) * steady_wait_s,
@@ -58,6 +61,12 @@ pub fn idle_times(job: &Job, forecast: &Forecast, training: Training) -> Result<
         }
     }
     Ok(times)
+}
+
+/// The most time that a disk takes to read the coming slice back, once trainers have asked for it.
+fn read_back_s(job: &Job, training: Training) -> f64 {
+    let rate = job.rates.disk.filter(|_| training.epoch_s > training.trust_hashes_s);
+    rate.map_or(0.0, |rate| job.slice_bytes() * 8.0 / rate as f64)
 }
 
 /// One epoch of training, beside the stream that leads to the next.

@@ -27,5 +27,5 @@ pub use self::{
     network::{Multicast, Rates, Transport},
     run::{forecast, steady_forecast},
     target::{MAX_SPARE_SEARCHED, least_spare},
-    warning::{Warning, may_be_too_low, warnings},
+    warning::{Warning, warnings},
 };

@@ -32,7 +32,7 @@ pub struct Rates {
     pub peers: Option<u64>,
     /// From all relays together to the workers.
     pub relays: Option<u64>,
-    /// Onto each worker's disk.
+    /// Onto each worker's disk, and back from it.
     pub disk: Option<u64>,
 }
 

@@ -2,7 +2,6 @@
 //! large spare on small disks.
 
 use reshuffle_plan::{Budget, DiskLimit, Excess, JobSpec, Membership, SchemeKind, excess};
-use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{
     caveat::{Caveat, caveat, fitting_spare},
@@ -15,8 +14,6 @@ const MOST_JUMP_PASSES: f64 = 1.05;
 const MOST_EXCESS: f64 = 0.05;
 /// A slice and the least spare of which half is promised.
 const PROMISED_DISK_SLICES: f64 = 3.0;
-/// On a disk that holds more samples than this, the few that are in flight make no difference.
-const FEW_SAMPLES: f64 = 64.0;
 
 /// A limit that this job will not keep, or may not. Figures are rounded up, lest they read as within it.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -35,12 +32,6 @@ pub enum Warning {
         (excess * 100.0).ceil()
     )]
     ShortSlices { excess: f64 },
-    #[error(
-        "sizes are so uneven that coding needs more room than the spare, so a worker takes up to {bytes} bytes \
-         ({:.1} slices) if its file system has as much again; a --disk, or a worker's --own-spare, sets a limit instead",
-        (slices * 10.0).ceil() / 10.0
-    )]
-    LargerBudget { bytes: u64, slices: f64 },
 }
 
 impl Warning {
@@ -60,10 +51,6 @@ pub fn warnings(
     transport: Transport,
 ) -> Vec<Warning> {
     let disk = typical_disk(spec, members.count(), disks);
-    let slice_bytes = spec.sizes.bytes() as f64 / f64::from(members.count());
-    let larger_budget = Budget::for_uneven_sizes(spec, members.count())
-        .filter(|_| disks.contains(&DiskLimit::JobSpare) && !matches!(transport, Transport::Peers))
-        .map(|bytes| Warning::LargerBudget { bytes, slices: bytes as f64 / slice_bytes });
     let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let passes = jump_passes(spec, key_bytes, members, disk, transport);
     let Excess { returns, meetings } = excess(spec, members);
@@ -73,7 +60,6 @@ pub fn warnings(
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),
-        larger_budget,
     ];
     all.into_iter().flatten().collect()
 }
@@ -96,21 +82,6 @@ fn typical_disk(spec: &JobSpec, workers: u32, disks: &[DiskLimit]) -> Option<u64
     }
     let total: u128 = disks.iter().map(|limit| u128::from(bytes(limit).min(layout))).sum();
     Some((total / disks.len() as u128) as u64)
-}
-
-/// Whether a real job may send well over its forecast. That takes one group at a time, but the stripes of several
-/// interleave, and then the side information for one makes way for another.
-pub fn may_be_too_low(job: &Job) -> bool {
-    let sizes = &job.spec.sizes;
-    let disk_bytes = job.disk.map_or((1.0 + job.spec.spare) * job.slice_bytes(), |disk| disk as f64);
-    let is_in_the_way =
-        |bytes: f64| 2.0 * bytes > MAX_PAYLOAD_BYTES as f64 && FEW_SAMPLES * bytes > disk_bytes;
-    let large = sizes.runs(0..sizes.samples()).filter(|&(_, bytes)| is_in_the_way(bytes));
-    let large_bytes: f64 = large.map(|(run, bytes)| run.len() as f64 * bytes).sum();
-    matches!(job.spec.scheme, SchemeKind::Ring | SchemeKind::Structured)
-        && !matches!(job.transport, Transport::Peers)
-        && !Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count())
-        && 10.0 * large_bytes > sizes.bytes() as f64
 }
 
 /// What a jump costs, in passes. Each sample goes once, plain, to as many workers as the layout has copies.

@@ -191,7 +191,7 @@ fn idle(case: Case, training_periods: f64) -> (f64, f64, [Idle; 4]) {
     case.with_job(|job| {
         let forecast = forecast(job, 2).unwrap();
         let (period_s, fill_s) = (forecast.steady.period_s, forecast.first_epoch.period_s);
-        let training = Training { epoch_s: training_periods * period_s, epochs: 10 };
+        let training = Training { epoch_s: training_periods * period_s, epochs: 10, trust_hashes_s: 5.0 };
         (period_s, fill_s, idle_times(job, &forecast, training).unwrap().try_into().unwrap())
     })
 }

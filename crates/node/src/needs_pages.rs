@@ -82,6 +82,7 @@ impl PartialNeeds {
             let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &mut needs.wanted;
             listed.extend(listed_in(&more));
             needs.lacks.extend(more.lacks);
+            needs.resends.extend(more.resends);
             needs
         };
         if samples_in(&needs) as u64 > most_samples {
@@ -95,6 +96,7 @@ impl PartialNeeds {
         let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &mut needs.wanted;
         listed.shrink_to_fit();
         needs.lacks.shrink_to_fit();
+        needs.resends.shrink_to_fit();
         Some(needs)
     }
 }
@@ -105,20 +107,22 @@ fn listed_in(needs: &Needs) -> &[SampleId] {
 }
 
 fn samples_in(needs: &Needs) -> usize {
-    listed_in(needs).len() + needs.lacks.len()
+    listed_in(needs).len() + needs.lacks.len() + needs.resends.len()
 }
 
-/// Counts through the two lists, one after the other.
+/// Counts through the lists, one after the other.
 fn part_of(needs: &Needs, start: usize, end: usize) -> Needs {
-    let (listed, count) = (listed_in(needs), listed_in(needs).len());
-    let listed = listed[start.min(count)..end.min(count)].to_vec();
-    Needs {
-        wanted: match needs.wanted {
-            Wanted::AllBut(_) => Wanted::AllBut(listed),
-            Wanted::Only(_) => Wanted::Only(listed),
-        },
-        lacks: needs.lacks[start.saturating_sub(count)..end.saturating_sub(count)].to_vec(),
-    }
+    let mut before = 0;
+    let [listed, lacks, resends] = [listed_in(needs), &needs.lacks, &needs.resends].map(|list| {
+        let [start, end] = [start, end].map(|at| at.saturating_sub(before).min(list.len()));
+        before += list.len();
+        list[start..end].to_vec()
+    });
+    let wanted = match needs.wanted {
+        Wanted::AllBut(_) => Wanted::AllBut(listed),
+        Wanted::Only(_) => Wanted::Only(listed),
+    };
+    Needs { wanted, lacks, resends }
 }
 
 #[cfg(test)]
@@ -127,7 +131,7 @@ mod tests {
 
     fn needs(wanted: usize, lacks: usize) -> Arc<Needs> {
         let list = |count: usize| (0..count as SampleId).collect();
-        Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks) })
+        Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks), resends: list(lacks / 2) })
     }
 
     #[test]

@@ -308,7 +308,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
     rig.order(pursue(2, 5));
-    let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), lacks: Vec::new() };
+    let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), ..Needs::NOTHING };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
     assert_eq!(rig.order(send(0..SEGMENTS)), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();

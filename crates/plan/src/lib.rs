@@ -36,7 +36,8 @@ pub use reading_order::ReadingOrder;
 pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
 pub use ring::{Excess, Restart, is_unbalanced_by_compression};
 pub use scheme::{
-    Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, Mask, Receiver, SEGMENTS, Scheme, Stream, chain,
+    Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, MAX_PAYLOAD_BYTES, Mask, Receiver, SEGMENTS, Scheme,
+    Stream, chain,
 };
 pub use sizes::SizeProfile;
 pub use validation::validation_part;

@@ -9,15 +9,25 @@ use crate::{
     bundle::Bundle,
 };
 
-/// How one worker departs from the layout. Without faults both lists are empty. Lists are sorted.
+/// A sample may be resent once in so many epochs. What those bring takes two and a half slices of disk.
+pub(crate) const RESEND_EPOCHS: u32 = 4;
+
+pub(crate) fn resend_segment(sample: SampleId) -> u32 {
+    sample / RESEND_EPOCHS % SEGMENTS
+}
+
+/// How one worker departs from the layout. Without faults its lists are empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Needs {
     pub wanted: Wanted,
-    /// Side information that the layout credits it with and that it does not hold.
+    /// Side information that the layout credits it with and that it does not hold. Sorted.
     pub lacks: Vec<SampleId>,
+    /// Copies that its disk had no room for, and that a step is to bring again. In the order of their segments.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub resends: Vec<SampleId>,
 }
 
-/// Which of the samples that the stream offers it the worker will take.
+/// Which of the samples that the stream offers it the worker will take. The list is sorted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wanted {
     AllBut(Vec<SampleId>),
@@ -25,12 +35,14 @@ pub enum Wanted {
 }
 
 impl Needs {
-    pub const NO_EXCEPTIONS: Self = Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new() };
-    pub const NOTHING: Self = Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new() };
+    pub const NO_EXCEPTIONS: Self =
+        Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new(), resends: Vec::new() };
+    pub const NOTHING: Self =
+        Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new(), resends: Vec::new() };
 
     pub fn memory_bytes(&self) -> u64 {
         let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &self.wanted;
-        ((listed.capacity() + self.lacks.capacity()) * size_of::<SampleId>()) as u64
+        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<SampleId>()) as u64
     }
 
     pub fn wants(&self, sample: SampleId) -> bool {
@@ -95,11 +107,20 @@ impl StorageMap {
         };
         match stream {
             Stream::Step => {
-                let mut bundle = Bundle::new(&self.sizes);
-                scheme.groups(epoch, segment, &mut |group| {
-                    emit(self.adapt(group).and_then(|broadcast| bundle.add(broadcast)))
-                });
-                emit(bundle.take());
+                let (mut bundle, together) =
+                    (Bundle::new(&self.sizes), Bundle::segments_together(&self.sizes));
+                let end = segment + 1;
+                for segment in if end.is_multiple_of(together) { end - together..end } else { 0..0 } {
+                    scheme.groups(epoch, segment, &mut |group| {
+                        emit(self.adapt(group).and_then(|broadcast| bundle.add(broadcast)))
+                    });
+                    for broadcast in self.resends(segment) {
+                        emit(bundle.add(broadcast));
+                    }
+                }
+                for broadcast in bundle.rest() {
+                    emit(Some(broadcast));
+                }
             }
             Stream::Fill => scheme.holders(epoch, segment, &mut |sample, holders| {
                 emit(self.plain(sample, holders.iter().copied()))
@@ -137,6 +158,24 @@ impl StorageMap {
                 emit(broadcast);
             }
         });
+    }
+
+    /// Each sample of this segment that some workers want again, plain, to all of them.
+    fn resends(&self, segment: u32) -> Vec<Broadcast> {
+        let mut asked = Vec::new();
+        for (worker, Needs { resends, .. }) in (0..).zip(&self.needs) {
+            let from = &resends[resends.partition_point(|&sample| resend_segment(sample) < segment)..];
+            let within = from.iter().take_while(|&&sample| resend_segment(sample) == segment);
+            asked.extend(within.filter(|&&it| it < self.sizes.samples()).map(|&sample| (sample, worker)));
+        }
+        asked.sort_unstable();
+        asked.dedup();
+        let plain = |asked: &[(SampleId, WorkerIx)]| Broadcast {
+            samples: smallvec![asked[0].0],
+            packets: smallvec![1],
+            receivers: asked.iter().map(|&(_, worker)| worker).collect(),
+        };
+        asked.chunk_by(|a, b| a.0 == b.0).map(plain).collect()
     }
 
     fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {
@@ -258,7 +297,7 @@ mod tests {
     fn a_lone_want_is_sent_plain_and_no_want_sends_nothing() {
         let mut map = map(Needs::NOTHING);
         assert_eq!(map.adapt(&ring()), None);
-        map.set(3, Needs { wanted: Wanted::Only(vec![12]), lacks: vec![] });
+        map.set(3, Needs { wanted: Wanted::Only(vec![12]), ..Needs::NOTHING });
         let plain = Broadcast { samples: smallvec![12], packets: smallvec![1], receivers: smallvec![3] };
         assert_eq!(map.adapt(&ring()), Some(plain));
     }

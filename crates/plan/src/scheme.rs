@@ -35,6 +35,9 @@ pub type Mask = u32;
 
 pub const MAX_GROUP_SAMPLES: usize = Mask::BITS as usize;
 
+/// The most of a group's packets that travels as one block. Longer ones are cut into stripes.
+pub const MAX_PAYLOAD_BYTES: u64 = 4 << 20;
+
 /// Methods take `&mut self` only to keep caches; answers never depend on earlier calls.
 /// No step leads to epoch 0: it has no arrivals and no groups.
 pub trait Scheme: Send {
@@ -68,6 +71,11 @@ pub trait Scheme: Send {
     /// One segment of the layout at `epoch`, for filling empty disks. Over all segments each sample
     /// comes once, with its distinct holders, the owner first.
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx]));
+
+    /// Whether workers should keep heavy samples that the layout is done with.
+    fn has_keepsakes(&self) -> bool {
+        false
+    }
 
     /// Of what `stream` brings for `epoch`, the samples that a later step will decode with and then free.
     /// Only the speed of the worker's disk depends on it.

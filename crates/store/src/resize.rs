@@ -38,7 +38,7 @@ impl Store {
     pub fn begin_grow(&mut self, needed_bytes: u64, wanted_bytes: u64, leave_free_bytes: u64) -> GrowTask {
         assert!(self.batch.chunks.is_empty(), "a write is still to be handed out");
         assert!(!mem::replace(&mut self.is_writing, true), "two writes at once");
-        GrowTask { needed_bytes, wanted_bytes, leave_free_bytes, ample_bytes: 0 }
+        GrowTask { needed_bytes, wanted_bytes, leave_free_bytes }
     }
 
     /// The capacity becomes the file's real length, which others may have changed too.

@@ -12,10 +12,12 @@
 //!
 //! Tiny samples would be outweighed by their hashes. If whoever can decode one of them can decode all, the block has one
 //! *joint hash* behind the labels instead: the BLAKE3 of all their hashes. A receiver works those out from the bytes.
+//! Several rings of tiny samples may share a block, and each then has a joint hash of its own.
 
 use std::ops::Range;
 
-use reshuffle_plan::{Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
+pub use reshuffle_plan::MAX_PAYLOAD_BYTES;
+use reshuffle_plan::{Bundle, Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
 use smallvec::SmallVec;
 
 use crate::{
@@ -23,7 +25,6 @@ use crate::{
     message::{Malformed, put_varint, take_varint},
 };
 
-pub const MAX_PAYLOAD_BYTES: u64 = 4 << 20;
 /// Room for the payload and for the longest keys.
 pub const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + (256 << 10);
 const MAX_SAMPLE_BYTES: u64 = 1 << 42;
@@ -40,6 +41,9 @@ const LISTED: u8 = 3 * CHAIN;
 const JOINT_CHAIN: u8 = 4 * CHAIN;
 /// Each sample by itself, with a joint hash.
 const JOINT_PLAIN: u8 = 5 * CHAIN;
+/// Several rings, each as `JOINT_CHAIN`.
+const JOINT_RINGS: u8 = 6 * CHAIN;
+const RING_SAMPLES: usize = Bundle::RING_SAMPLES;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -47,24 +51,32 @@ pub struct Header {
     /// Each packet is the XOR of the samples whose bits are set.
     pub packets: SmallVec<[Mask; 4]>,
     pub stripe: u32,
-    /// If there is one, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked it.
-    joint_hash: Option<[u8; 32]>,
+    /// If there are any, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked theirs.
+    joint_hashes: SmallVec<[[u8; 32]; 1]>,
 }
 
 impl Header {
     pub fn new(labels: Vec<Label>, packets: SmallVec<[Mask; 4]>, stripe: u32) -> Self {
-        let mut header = Self { labels, packets, stripe, joint_hash: None };
-        if header.may_be_joint() {
-            header.joint_hash = Some(joint_hash(header.labels.iter().map(|label| label.hash)));
+        let mut header = Self { labels, packets, stripe, joint_hashes: SmallVec::new() };
+        if let Some(form) = header.joint_form() {
+            let parts = header.labels.chunks(joint_samples(form, header.labels.len()));
+            header.joint_hashes = parts.map(|part| joint_hash(part.iter().map(|label| label.hash))).collect();
         }
         header
     }
 
-    fn may_be_joint(&self) -> bool {
+    /// The form with joint hashes that the block may take.
+    fn joint_form(&self) -> Option<u8> {
         let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
-        samples > 1
-            && self.labels.iter().all(|label| label.size <= Label::TINY_SAMPLE_BYTES)
-            && (packets.clone().eq(chain(samples)) || packets.eq(each_alone(samples)))
+        if samples < 2 || self.labels.iter().any(|label| label.size > Label::TINY_SAMPLE_BYTES) {
+            None
+        } else if packets.clone().eq(chain(samples)) {
+            Some(JOINT_CHAIN)
+        } else if packets.clone().eq(each_alone(samples)) {
+            Some(JOINT_PLAIN)
+        } else {
+            (samples.is_multiple_of(RING_SAMPLES) && packets.eq(rings(samples))).then_some(JOINT_RINGS)
+        }
     }
 
     /// Appends the header. There must be 1 to [`MAX_GROUP_SAMPLES`] labels.
@@ -80,13 +92,13 @@ impl Header {
             if form != PLAIN {
                 put_varint(label.size, out);
             }
-            if self.joint_hash.is_none() {
+            if self.joint_hashes.is_empty() {
                 out.extend_from_slice(&label.hash);
             }
             key::write(&label.key, before, out);
             before = &label.key;
         }
-        out.extend(self.joint_hash.iter().flatten());
+        out.extend(self.joint_hashes.iter().flatten());
         if form == LISTED {
             put_varint(self.packets.len() as u64, out);
             for &packet in &self.packets {
@@ -109,7 +121,7 @@ impl Header {
         let lead = *bytes.split_off_first()?;
         let (form, samples) = (lead - lead % CHAIN, usize::from(lead % CHAIN) + 1);
         let take_hash = |bytes: &mut &[u8]| <[u8; 32]>::try_from(bytes.split_off(..32)?).ok();
-        let is_joint = matches!(form, JOINT_CHAIN | JOINT_PLAIN);
+        let is_joint = matches!(form, JOINT_CHAIN | JOINT_PLAIN | JOINT_RINGS);
         let mut labels = Vec::<Label>::with_capacity(samples);
         for _ in 0..samples {
             let sample = take_u32(bytes)?;
@@ -118,11 +130,13 @@ impl Header {
             let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
             labels.push(Label { sample, size: size.unwrap_or(bytes.len() as u64), hash, key });
         }
-        let joint_hash = if is_joint { Some(take_hash(bytes)?) } else { None };
+        let parts = if is_joint { samples / joint_samples(form, samples) } else { 0 };
+        let joint_hashes = (0..parts).map(|_| take_hash(bytes)).collect::<Option<_>>()?;
         let (packets, stripe) = match form {
             PLAIN if samples == 1 => (sum(1).collect(), 0),
             CHAIN | JOINT_CHAIN => (chain(samples).collect(), 0),
             JOINT_PLAIN => (each_alone(samples).collect(), 0),
+            JOINT_RINGS => (rings(samples).collect(), 0),
             SUM => (sum(samples).collect(), 0),
             LISTED => {
                 let count = take_u32(bytes).filter(|&count| count as usize <= MAX_PACKETS)?;
@@ -130,13 +144,14 @@ impl Header {
             }
             _ => return None,
         };
-        Some(Self { labels, packets, stripe, joint_hash }).filter(Self::is_valid)
+        let header = Self { labels, packets, stripe, joint_hashes };
+        (header.is_valid() && (!is_joint || header.joint_form() == Some(form))).then_some(header)
     }
 
     fn form(&self) -> u8 {
         let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
-        if self.joint_hash.is_some() {
-            if self.packets.len() == samples { JOINT_PLAIN } else { JOINT_CHAIN }
+        if let Some(form) = self.joint_form().filter(|_| !self.joint_hashes.is_empty()) {
+            form
         } else if self.stripe > 0 {
             LISTED
         } else if packets.clone().eq(sum(samples)) {
@@ -194,7 +209,6 @@ impl Header {
             && self.labels.iter().all(|label| label.size <= MAX_SAMPLE_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
-            && (self.joint_hash.is_none() || self.may_be_joint())
     }
 }
 
@@ -204,6 +218,16 @@ fn sum(samples: usize) -> impl Iterator<Item = Mask> {
 
 fn each_alone(samples: usize) -> impl Iterator<Item = Mask> {
     (0..samples).map(|sample| 1 << sample)
+}
+
+fn rings(samples: usize) -> impl Iterator<Item = Mask> {
+    (0..samples / RING_SAMPLES)
+        .flat_map(|ring| chain(RING_SAMPLES).map(move |it| it << (ring * RING_SAMPLES)))
+}
+
+/// How many of a block's samples share each joint hash.
+fn joint_samples(form: u8, samples: usize) -> usize {
+    if form == JOINT_RINGS { RING_SAMPLES } else { samples }
 }
 
 fn joint_hash(hashes: impl Iterator<Item = [u8; 32]>) -> [u8; 32] {
@@ -279,21 +303,29 @@ impl<'a> Block<'a> {
         scratch: &mut Vec<u8>,
         mut read: impl FnMut(&Label, u64, &mut [u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Some(expected) = self.header.joint_hash.filter(|_| wants != 0) else {
+        if self.header.joint_hashes.is_empty() {
             return self.decode_packets(holds, wants, scratch, read);
-        };
-        // A chain needs one sample from the disk, and the joint hash needs all the others.
+        }
         let is_chain = self.header.packets.len() < self.header.labels.len();
-        let side = bits(holds & !wants).next().filter(|_| is_chain).map_or(0, |sample| 1 << sample);
-        let mut side_hash = None;
-        self.decode_packets(side, !side, scratch, |label, offset, into| {
-            read(label, offset, into).inspect(|()| side_hash = Some(blake3::hash(into)))
-        })?;
-        let hash = |sample| self.decoded(sample).map(blake3::hash).or(side_hash).map(<[u8; 32]>::from);
-        let hashes: Option<SmallVec<[_; 8]>> = (0..self.header.labels.len()).map(hash).collect();
-        if let Some(hashes) = hashes.filter(|hashes| joint_hash(hashes.iter().copied()) == expected) {
-            for (label, hash) in self.header.labels.iter_mut().zip(hashes) {
-                label.hash = hash;
+        let samples = self.header.labels.len() / self.header.joint_hashes.len();
+        for (number, expected) in self.header.joint_hashes.clone().into_iter().enumerate() {
+            let part = Mask::MAX >> (MAX_GROUP_SAMPLES - samples) << (number * samples);
+            if wants & part == 0 {
+                continue;
+            }
+            // A chain needs one sample from the disk, and the joint hash needs all the others.
+            let side =
+                bits(holds & !wants & part).next().filter(|_| is_chain).map_or(0, |sample| 1 << sample);
+            let mut side_hash = None;
+            self.decode_packets(side, part & !side, scratch, |label, offset, into| {
+                read(label, offset, into).inspect(|()| side_hash = Some(blake3::hash(into)))
+            })?;
+            let hash = |sample| self.decoded(sample).map(blake3::hash).or(side_hash).map(<[u8; 32]>::from);
+            let hashes: Option<SmallVec<[_; 8]>> = bits(part).map(hash).collect();
+            if let Some(hashes) = hashes.filter(|hashes| joint_hash(hashes.iter().copied()) == expected) {
+                for (sample, hash) in bits(part).zip(hashes) {
+                    self.header.labels[sample].hash = hash;
+                }
             }
         }
         Ok(())
@@ -462,6 +494,35 @@ mod tests {
                 spoilt[at] ^= 1;
                 assert!(!passes(spoilt, b"one"), "byte {at} of {packets:?}");
             }
+        }
+    }
+
+    #[test]
+    fn each_ring_of_a_block_is_decoded_and_checked_by_itself() {
+        let samples: [&[u8]; 9] = [b"a", b"bb", b"ccc", b"d", b"ee", b"fff", b"g", b"hh", b"iii"];
+        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
+        let header = Header::new(labels, rings(9).collect(), 0);
+        let copy = |sample: usize, _, into: &mut [u8]| {
+            Ok::<_, ()>(samples[sample]).map(|it| into.copy_from_slice(it))
+        };
+        let sent = encode(&header, &mut vec![], &mut vec![], copy).unwrap().to_vec();
+        let hashes_at = 1 + 9 * 3;
+        assert_eq!(sent.len(), hashes_at + 3 * 32 + header.payload_bytes());
+
+        // The receiver holds a sample of the first ring and one of the last, and wants all others.
+        let passed = |mut bytes: Vec<u8>| {
+            let (mut block, holds) = (Block::parse(&mut bytes).unwrap(), 0b010_000_001);
+            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample as usize, at, into);
+            block.decode(holds, 0b111_111_111 ^ holds, &mut vec![], read).unwrap();
+            let passes =
+                |&at: &usize| block.decoded(at).is_some_and(|it| block.header.labels[at].matches(it));
+            Vec::from_iter((0..9).filter(passes))
+        };
+        assert_eq!(passed(sent.clone()), [1, 2, 6, 8]);
+        for at in (hashes_at + 64..hashes_at + 96).chain(sent.len() - 5..sent.len()) {
+            let mut spoilt = sent.clone();
+            spoilt[at] ^= 1;
+            assert_eq!(passed(spoilt), [1, 2], "byte {at}");
         }
     }
 

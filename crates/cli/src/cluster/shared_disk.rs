@@ -1,7 +1,5 @@
 //! A cluster's workers share one file system, which may be too small for the saving that is forecast.
 
-use reshuffle_plan::Budget;
-
 use super::Cluster;
 use crate::{
     flags::{JobFlags, NodeFlags},
@@ -21,11 +19,9 @@ impl Cluster {
         let workers = self.nodes().filter(|node| node.role == "worker");
         let taken: u64 = workers.filter_map(|worker| worker.dir.as_deref()).flat_map(file_lengths).sum();
         let (sizes, count) = (self.manifest.sizes(), u64::from(nodes.workers.count()));
-        let spec = job.spec(&self.manifest);
-        let slices = (1.0 + spec.spare) * sizes.bytes() as f64;
+        let slices = (1.0 + job.spec(&self.manifest).spare) * sizes.bytes() as f64;
         let by_default = (slices + sizes.validation_bytes() as f64) / count as f64;
-        let least = Budget::for_uneven_sizes(&spec, nodes.workers.count()).unwrap_or(0);
-        let budget = nodes.disk.unwrap_or(least.max(by_default as u64)).min(sizes.all_bytes());
+        let budget = nodes.disk.unwrap_or(by_default as u64).min(sizes.all_bytes());
         let mean_sample_bytes = sizes.bytes() as f64 / sizes.samples() as f64;
         if let Some(warning) = shortage(count, budget, mean_sample_bytes, free.saturating_add(taken)) {
             logging::warning(&warning);

@@ -47,10 +47,19 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
         match decoder.try_decode()? {
             DecodeResult::NeedsData(ranges) => {
                 decoder.clear_all_ranges();
+                let mut reserved_bytes = 0;
+                let mut reserve = |bytes| {
+                    reserved_bytes += bytes;
+                    Ok(input.check_expansion(reserved_bytes)?)
+                };
                 for range in joined(ranges) {
                     let bytes = Bytes::from(input.read(range.clone())?);
                     for (&(start, _), chunk) in chunks.range((range.start, 0)..(range.end, 0)) {
-                        parquet_pages::check(chunk, bytes.slice((start - range.start) as usize..))?;
+                        parquet_pages::check(
+                            chunk,
+                            bytes.slice((start - range.start) as usize..),
+                            &mut reserve,
+                        )?;
                     }
                     decoder.push_range(range, bytes)?;
                 }

@@ -1,4 +1,4 @@
-//! Finds how deeply a Parquet footer nests its schema.
+//! Finds how deeply a Parquet footer nests its schema, and what sizes the pages' headers claim.
 //!
 //! The library follows any depth by recursion, and a stack that overflows ends the process. So the footer, which is
 //! in Thrift's compact protocol, is walked here first.
@@ -12,6 +12,9 @@ const MAX_THRIFT_DEPTH: u8 = 32;
 /// The ids of `FileMetaData.schema` and `SchemaElement.num_children`.
 const SCHEMA: i64 = 2;
 const CHILDREN: i64 = 5;
+/// Those of the two sizes in a `PageHeader`.
+const UNPACKED_BYTES: i64 = 2;
+const PACKED_BYTES: i64 = 3;
 
 /// False also if the footer cannot be walked.
 pub fn is_shallow(footer: &[u8]) -> bool {
@@ -20,6 +23,20 @@ pub fn is_shallow(footer: &[u8]) -> bool {
         _ => thrift.skip(kind, MAX_THRIFT_DEPTH),
     });
     walked.is_some()
+}
+
+/// What each page of a column chunk says that it unpacks to, as far as their headers can be walked.
+pub fn unpacked_page_bytes(chunk: &[u8]) -> impl Iterator<Item = u64> {
+    let mut thrift = Thrift(chunk);
+    std::iter::from_fn(move || {
+        let (mut unpacked, mut packed) = (0, 0);
+        thrift.fields(|thrift, id, kind| match id {
+            UNPACKED_BYTES => thrift.signed().map(|bytes| unpacked = bytes as u32),
+            PACKED_BYTES => thrift.signed().map(|bytes| packed = bytes as u32),
+            _ => thrift.skip(kind, MAX_THRIFT_DEPTH),
+        })?;
+        thrift.take(packed.into()).map(|_| unpacked.into())
+    })
 }
 
 struct Thrift<'a>(&'a [u8]);

@@ -15,10 +15,20 @@ use parquet::{
     schema::types::ColumnDescriptor,
 };
 
-use super::error::FormatError;
+use super::{error::FormatError, parquet_depth::unpacked_page_bytes};
+
+/// What the library reserves for each entry of a dictionary at most, and for each length in a run of deltas.
+const ENTRY_BYTES: u64 = 16;
+const LENGTH_BYTES: u64 = 4;
 
 /// `bytes` start with the chunk. Only its dictionary is unpacked, unless it has deltas of lengths.
-pub fn check(chunk: &ColumnChunkMetaData, bytes: Bytes) -> Result<(), FormatError> {
+///
+/// Counts that agree with each other can still be huge. So `reserve` is told of the memory that they will take.
+pub fn check(
+    chunk: &ColumnChunkMetaData,
+    bytes: Bytes,
+    mut reserve: impl FnMut(u64) -> Result<(), FormatError>,
+) -> Result<(), FormatError> {
     let pages = |compression| {
         let chunk = chunk.clone().into_builder().set_compression(compression);
         let from_start = chunk.set_dictionary_page_offset(None).set_data_page_offset(0).build()?;
@@ -26,20 +36,30 @@ pub fn check(chunk: &ColumnChunkMetaData, bytes: Bytes) -> Result<(), FormatErro
     };
     // The library goes by the pages' headers, whatever encodings the footer lists. They can be read with no unpacking.
     let packed = pages(Compression::UNCOMPRESSED)?.map_while(Result::ok);
-    let has_counts = packed.map(|page| page.is_dictionary_page() || runs_of_lengths(page.encoding()) > 0);
-    let last = has_counts.enumerate().filter(|&(_, has_counts)| has_counts).last();
-    for page in pages(chunk.compression())?.take(last.map_or(0, |(at, _)| at + 1)) {
-        let page = page?;
+    let has_counts =
+        Vec::from_iter(packed.map(|page| page.is_dictionary_page() || runs_of_lengths(page.encoding()) > 0));
+    let unpacked =
+        Vec::from_iter(unpacked_page_bytes(&bytes[..bytes.len().min(chunk.byte_range().1 as usize)]));
+    if unpacked.len() < has_counts.len() {
+        return Err(FormatError::damaged("a page's header cannot be read"));
+    }
+    reserve(unpacked.into_iter().max().unwrap_or(0))?;
+
+    let (last, mut most_lengths) = (has_counts.iter().rposition(|&has_counts| has_counts), 0);
+    for page in pages(chunk.compression())?.take(last.map_or(0, |at| at + 1)) {
+        let (page, lie) = (page?, || FormatError::damaged("a page counts more values than it holds"));
         let count = u64::from(page.num_values());
-        let fits = match page {
-            Page::DictionaryPage { buf, .. } => count <= 8 * buf.len() as u64 + 1,
-            _ => count <= chunk.num_values() as u64 && lengths_fit(&page, chunk.column_descr()).is_some(),
-        };
-        if !fits {
-            return Err(FormatError::damaged("a page counts more values than it holds"));
+        match page {
+            Page::DictionaryPage { buf, .. } if count <= 8 * buf.len() as u64 + 1 => {
+                reserve(count * ENTRY_BYTES)?
+            }
+            Page::DataPage { .. } | Page::DataPageV2 { .. } if count <= chunk.num_values() as u64 => {
+                most_lengths = most_lengths.max(lengths_in(&page, chunk.column_descr()).ok_or_else(lie)?);
+            }
+            _ => return Err(lie()),
         }
     }
-    Ok(())
+    reserve(most_lengths * LENGTH_BYTES)
 }
 
 /// How many runs of lengths a page's values start with.
@@ -51,9 +71,10 @@ fn runs_of_lengths(encoding: Encoding) -> usize {
     }
 }
 
-fn lengths_fit(page: &Page, column: &ColumnDescriptor) -> Option<()> {
+/// How many lengths the page's runs count together, unless one counts more than the page has values.
+fn lengths_in(page: &Page, column: &ColumnDescriptor) -> Option<u64> {
     if runs_of_lengths(page.encoding()) == 0 {
-        return Some(());
+        return Some(0);
     }
     let mut rest = &page.buffer()[..];
     if let Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } = *page {
@@ -64,16 +85,13 @@ fn lengths_fit(page: &Page, column: &ColumnDescriptor) -> Option<()> {
             rest.split_off(..bytes as usize)?;
         }
     }
-    for _ in 0..runs_of_lengths(page.encoding()) {
-        skip_deltas(&mut rest, page.num_values().into())?;
-    }
-    Some(())
+    (0..runs_of_lengths(page.encoding())).map(|_| skip_deltas(&mut rest, page.num_values().into())).sum()
 }
 
-/// Skips a run in `DELTA_BINARY_PACKED`, unless it has more values than `most`. A page of nulls may have no run.
-fn skip_deltas(rest: &mut &[u8], most: u64) -> Option<()> {
+/// Skips a run in `DELTA_BINARY_PACKED` and returns its count, unless that is over `most`. A page of nulls may have no run.
+fn skip_deltas(rest: &mut &[u8], most: u64) -> Option<u64> {
     if rest.is_empty() {
-        return Some(());
+        return Some(0);
     }
     let (block, miniblocks, count, _first) = (varint(rest)?, varint(rest)?, varint(rest)?, varint(rest)?);
     let miniblock = block.checked_div(miniblocks).filter(|_| count <= most)?;
@@ -86,7 +104,7 @@ fn skip_deltas(rest: &mut &[u8], most: u64) -> Option<()> {
             left = left.saturating_sub(miniblock);
         }
     }
-    Some(())
+    Some(count)
 }
 
 pub fn varint(rest: &mut &[u8]) -> Option<u64> {

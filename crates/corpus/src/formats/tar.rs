@@ -171,12 +171,16 @@ impl<R: BufRead> Shard<R> {
         Ok(None)
     }
 
-    /// Whether the zeros that end the shard are likelier to come from GNU tar's `--blocking-factor` than from damage,
-    /// which starts inside an entry, or else where a page starts in a shard of default records.
+    /// Whether the zeros that end the shard are likelier to come from a `--blocking-factor` than from damage. That starts
+    /// inside an entry, or else where a page starts in a shard of default records. In formats other than GNU's either sign
+    /// is enough, since most of their writers take no factor, and some fill no record.
     fn may_have_any_record(&self) -> bool {
         let start = self.position - self.zeros;
-        let is_cut_at_a_page = start.is_multiple_of(PAGE_BYTES) && self.position.is_multiple_of(RECORD_BYTES);
-        self.is_gnu && start - self.last_nonzero <= BLOCK_BYTES && !is_cut_at_a_page
+        let (is_at_a_page, has_default_length) =
+            (start.is_multiple_of(PAGE_BYTES), self.position.is_multiple_of(RECORD_BYTES));
+        let looks_cut =
+            if self.is_gnu { is_at_a_page && has_default_length } else { is_at_a_page || has_default_length };
+        start - self.last_nonzero <= BLOCK_BYTES && !looks_cut
     }
 
     /// Refuses the zeros before `end` unless they end a tar file with records of one of these lengths. A download that

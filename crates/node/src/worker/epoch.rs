@@ -28,8 +28,6 @@ use crate::{Memory, Time};
 pub struct EpochState {
     name: String,
     disk: DiskLimit,
-    /// Whether workers pass samples on.
-    pub has_peers: bool,
     memory: Memory,
     pub job: JobState,
     /// A master's seal on that roster and release.
@@ -105,7 +103,6 @@ impl EpochState {
         Self {
             name,
             disk,
-            has_peers: false,
             memory,
             in_hand: InHand::Nothing,
             has_asked: false,
@@ -423,8 +420,7 @@ impl EpochState {
             outgoing_bytes = outgoing_bytes.max(self.outgoing.1);
         }
         let members = &self.target.as_ref().expect("a plan is for a target").members;
-        let disk = if self.has_peers { self.disk.between_peers(&self.job.spec) } else { self.disk };
-        let mut budget = Budget::new(disk, &self.job.spec, members.count());
+        let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
         let share = match share {
             // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
             // should that make way just because both slices are short.

@@ -37,8 +37,6 @@ pub struct Worker {
     name: String,
     launch: Option<LaunchId>,
     disk: DiskLimit,
-    /// As the last master said.
-    has_peers: bool,
     memory: Memory,
     fresh_store_identity: u64,
     trust_hashes_for: Duration,
@@ -85,7 +83,6 @@ impl Worker {
                 state.restore_held_over(record.held_over);
                 state
             }),
-            has_peers: false,
             storage: Storage::UNTRIED,
             record: RecordSaver::default(),
             receiver: Receiver::new(),
@@ -105,7 +102,6 @@ impl Worker {
         match order {
             Order::Welcome { spec, link } => {
                 self.receiver.transport.configure(&link, &self.name, out);
-                self.has_peers = link.peers.is_some();
                 if let Some(settings) = link.peers {
                     self.receiver.peers.configure(settings);
                     self.server.configure(settings, out);
@@ -154,7 +150,6 @@ impl Worker {
             self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
         }
         let Some(state) = &mut self.state else { return };
-        state.has_peers = self.has_peers;
         let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();

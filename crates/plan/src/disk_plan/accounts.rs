@@ -135,7 +135,12 @@ impl DiskPlan {
             given_up_bytes: 0,
             entries,
         };
-        plan.choose_wants(share.arrivals);
+        let mut arrivals = share.arrivals;
+        if share.has_keepsakes {
+            plan.choose_keepsakes();
+        }
+        plan.count_on_resends(share.epoch, &mut arrivals);
+        plan.choose_wants(arrivals);
         plan.begin_exchange(&share.owed);
         plan.spent = plan.sorted(|entry| entry.held && entry.worth() == Place::None);
         plan

@@ -2,17 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobSpec, SchemeKind};
-
-/// Sizes have a heavy tail if a byte lies, on average, in a sample of over so many times the mean size.
-const MOST_UNEVENNESS: f64 = 6.0;
-/// Even then an epoch seldom costs over half until a slice's weight deviates by this much of its mean.
-const MOST_DEVIATION: f64 = 0.5;
+use crate::JobSpec;
 
 /// What the operator allows one worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum DiskLimit {
-    /// Its slice plus the job's spare, and at least [`Budget::for_uneven_sizes`].
+    /// Its slice plus the job's spare.
     #[default]
     JobSpare,
     /// `--own-spare`: its slice plus so many slices.
@@ -22,11 +17,6 @@ pub enum DiskLimit {
 }
 
 impl DiskLimit {
-    /// The limit where workers pass samples on. Nothing is coded there, so no default is larger than the spare.
-    pub fn between_peers(self, spec: &JobSpec) -> Self {
-        if self == Self::JobSpare { Self::OwnSpare(spec.spare) } else { self }
-    }
-
     /// The limit, if it does not follow the slice.
     pub fn fixed_bytes(self) -> Option<u64> {
         if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
@@ -55,10 +45,7 @@ pub enum Budget {
 impl Budget {
     pub fn new(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> Self {
         match limit.into() {
-            DiskLimit::JobSpare => {
-                let usual = Self::SlicePlus(spec.spare_bytes(workers));
-                Self::for_uneven_sizes(spec, workers).map_or(usual, |bytes| usual.at_least(bytes))
-            }
+            DiskLimit::JobSpare => Self::SlicePlus(spec.spare_bytes(workers)),
             DiskLimit::OwnSpare(spare) => {
                 Self::SlicePlus(JobSpec { spare, ..spec.clone() }.spare_bytes(workers))
             }
@@ -66,26 +53,9 @@ impl Budget {
         }
     }
 
-    /// The least default budget, where sizes have so heavy a tail that a spare of mean slices would not halve `ring`'s
-    /// bytes: a heavy sample would find no room as side information, and be sent again and again. A slice then counts
-    /// as the mean one and the largest sample together.
-    pub fn for_uneven_sizes(spec: &JobSpec, workers: u32) -> Option<u64> {
-        let sizes = &spec.sizes;
-        let is_uneven =
-            sizes.unevenness() > MOST_UNEVENNESS && sizes.slice_deviation(workers) > MOST_DEVIATION;
-        let slice_bytes = sizes.bytes() as f64 / f64::from(workers) + sizes.largest() as f64;
-        let bytes = (((1.0 + spec.spare) * slice_bytes) as u64).min(sizes.bytes());
-        (spec.scheme == SchemeKind::Ring && spec.spare >= 2.0 && is_uneven)
-            .then(|| bytes.saturating_add(sizes.ample_validation_part(workers)))
-    }
-
     pub fn holds_whole_corpus(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> bool {
         match limit.into() {
-            DiskLimit::JobSpare => {
-                1.0 + spec.spare >= f64::from(workers)
-                    || Self::for_uneven_sizes(spec, workers)
-                        .is_some_and(|bytes| Self::holds_whole_corpus(DiskLimit::Bytes(bytes), spec, workers))
-            }
+            DiskLimit::JobSpare => 1.0 + spec.spare >= f64::from(workers),
             DiskLimit::OwnSpare(spare) => 1.0 + spare >= f64::from(workers),
             DiskLimit::Bytes(bytes) => {
                 bytes >= spec.sizes.bytes().saturating_add(spec.sizes.ample_validation_part(workers))
@@ -101,14 +71,6 @@ impl Budget {
             Self::SlicePlusAtLeast { spare_bytes, least_bytes: before } => {
                 Self::SlicePlusAtLeast { spare_bytes, least_bytes: least_bytes.max(before) }
             }
-        }
-    }
-
-    pub(super) fn without_least(self) -> Self {
-        if let Self::SlicePlusAtLeast { spare_bytes, .. } = self {
-            Self::SlicePlus(spare_bytes)
-        } else {
-            self
         }
     }
 

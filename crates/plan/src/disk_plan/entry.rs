@@ -20,8 +20,12 @@ pub struct Entry {
     pub awaited: bool,
     /// Not in the slice, but worth asking for on our own.
     pub restore: bool,
+    /// The stream offers it only because this worker asks.
+    pub is_resent: bool,
     /// How many arrivals still need it to decode.
     pub uses: u32,
+    /// They will do without it, for want of room.
+    pub is_forgone: bool,
     pub arrival: Option<u32>,
     /// Of the cohort that expects it, until it has come.
     pub departure: Option<Departure>,
@@ -41,6 +45,8 @@ pub enum Place {
     Lasting,
     /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
     HandedOver,
+    /// So heavy that it stays until its room is wanted, in case it comes back.
+    Keepsake,
     None,
 }
 
@@ -65,7 +71,9 @@ impl Entry {
             offered,
             awaited,
             restore,
+            is_resent: false,
             uses,
+            is_forgone: false,
             arrival,
             departure,
         }
@@ -74,7 +82,7 @@ impl Entry {
     pub fn worth(&self) -> Place {
         match self {
             Self { pinned: true, .. } | Self { place: Place::Validation, .. } => Place::Slice,
-            Self { uses: 1.., .. } => self.place.min(Place::Decoding),
+            Self { uses: 1.., is_forgone: false, .. } => self.place.min(Place::Decoding),
             _ => self.place,
         }
     }
@@ -99,7 +107,7 @@ impl Entry {
 
     /// The room that it takes and would give up for nothing.
     pub fn idle_bytes(&self) -> u64 {
-        if self.held && self.worth() == Place::HandedOver { self.size } else { 0 }
+        if self.held && matches!(self.worth(), Place::HandedOver | Place::Keepsake) { self.size } else { 0 }
     }
 }
 

@@ -3,9 +3,12 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next seven add their methods |
+//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next ones add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `room` | what to give up when room is short |
+//! | `keepsakes` | which heavy samples to keep beyond the layout |
+//! | `resends` | what to have sent again, on a disk far below the layout |
+//! | `stripes` | which side information to do without, so that large samples have room in any order |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
 //! | `discards` | how long to keep what trainers have discarded |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
@@ -20,11 +23,14 @@ mod cohorts;
 mod discards;
 mod entry;
 mod exchange;
+mod keepsakes;
 mod leeway;
+mod resends;
 mod room;
 mod sample_map;
 mod segment_limit;
 mod share;
+mod stripes;
 #[cfg(test)]
 mod tests;
 mod validation;

@@ -11,12 +11,6 @@ use super::{
 use crate::SampleId;
 
 impl DiskPlan {
-    /// As [`Self::budget_bytes`], but with no more than the spare beside the slices.
-    pub fn usual_budget_bytes(&self) -> u64 {
-        let slice_bytes = self.outgoing_bytes.max(self.incoming_bytes);
-        self.budget.without_least().bytes(slice_bytes.saturating_add(self.validation.bytes))
-    }
-
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
         self.budget_with(self.outgoing_bytes.max(self.incoming_bytes))
@@ -155,16 +149,27 @@ impl DiskPlan {
         (taken >= bytes).then_some(chosen)
     }
 
-    /// The coming layout's missing samples, as far as the budget is expected to reach.
-    pub(super) fn missing_that_would_fit(&self) -> Vec<SampleId> {
-        let size = |sample, entry: &Entry| if entry.held { entry.size } else { self.sizes.estimate(sample) };
-        let placed = || {
-            let placed = self.entries.iter().filter(|(_, entry)| entry.place != Place::None);
-            placed.map(|(sample, entry)| (entry.place, !entry.held, sample, size(sample, entry)))
+    fn expected_size(&self, sample: SampleId, entry: &Entry) -> u64 {
+        if entry.held { entry.size } else { self.sizes.estimate(sample) }
+    }
+
+    /// What the budget is expected to be once the coming slice has come.
+    pub(super) fn expected_limit(&self) -> u64 {
+        let bytes_in = |place| -> u64 {
+            let placed = self.entries.iter().filter(|(_, entry)| entry.place == place);
+            placed.map(|(sample, entry)| self.expected_size(sample, entry)).sum()
         };
-        let bytes_in = |place| placed().filter(|item| item.0 == place).map(|item| item.3).sum::<u64>();
-        let slice_bytes = self.outgoing_bytes.max(bytes_in(Place::Slice));
-        let (limit, mut bytes) = (self.budget.bytes(slice_bytes + bytes_in(Place::Validation)), 0);
+        self.budget.bytes(self.outgoing_bytes.max(bytes_in(Place::Slice)) + bytes_in(Place::Validation))
+    }
+
+    /// The coming layout's missing samples, as far as the `limit` reaches.
+    pub(super) fn missing_that_would_fit(&self, limit: u64) -> Vec<SampleId> {
+        let placed = || {
+            let placed = self.entries.iter().filter(|(_, entry)| entry.place < Place::Keepsake);
+            placed
+                .map(|(sample, entry)| (entry.place, !entry.held, sample, self.expected_size(sample, entry)))
+        };
+        let mut bytes = 0;
         if placed().map(|item| item.3).sum::<u64>() <= limit {
             return self.sorted(|entry| entry.place != Place::None && !entry.held);
         }

@@ -41,7 +41,7 @@ impl DiskPlan {
         let most = |sample| self.sizes.bounds(sample).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
         for (sample, entry) in self.entries.iter() {
-            if entry.held && entry.worth() == Place::None {
+            if entry.held && entry.worth() >= Place::Keepsake {
                 room += i128::from(entry.size);
             } else if entry.is_fetched()
                 || (entry.pinned && !entry.held && !entry.awaited)
@@ -59,7 +59,9 @@ impl DiskPlan {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
             let used = arrival.uses.iter().map(|&sample| &self.entries[sample]);
-            let freed = used.filter(|e| e.held && !e.pinned && e.uses == 1 && e.place == Place::None);
+            let freed = used.filter(|e| {
+                e.held && e.worth() == Place::Decoding && e.uses == 1 && e.place >= Place::Keepsake
+            });
             room += freed.map(|entry| i128::from(entry.size)).sum::<i128>();
             if room < 0 {
                 let reach =

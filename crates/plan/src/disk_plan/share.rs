@@ -5,10 +5,14 @@ use crate::{Arrival, Epoch, Holding, LastUse, SampleId, Scheme, Stream, WorkerIx
 #[derive(Clone, Debug)]
 pub struct Share {
     pub stream: Stream,
+    /// The one that the stream leads to, if that lays a layout.
+    pub epoch: Epoch,
     /// What the worker should hold at the end.
     pub holdings: Vec<Holding>,
     /// Empty unless the stream is a step; the other streams offer every holding.
     pub arrivals: Vec<Arrival>,
+    /// Whether heavy samples stay beyond the holdings, as far as there is room.
+    pub has_keepsakes: bool,
     pub last_uses: Vec<LastUse>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     pub owed: Vec<SampleId>,
@@ -20,8 +24,10 @@ impl Share {
     /// For a worker that is no member.
     pub const NONE: Self = Self {
         stream: Stream::Step,
+        epoch: 0,
         holdings: Vec::new(),
         arrivals: Vec::new(),
+        has_keepsakes: false,
         last_uses: Vec::new(),
         owed: Vec::new(),
         validation: Vec::new(),
@@ -73,6 +79,8 @@ impl Share {
             holdings.into_iter().for_each(|holding| all[holding.sample as usize] = holding);
             holdings = all;
         }
-        Self { stream, holdings, arrivals, last_uses: scheme.last_uses(stream, epoch, worker), ..Self::NONE }
+        let (has_keepsakes, last_uses) =
+            (stream == Stream::Step && scheme.has_keepsakes(), scheme.last_uses(stream, epoch, worker));
+        Self { stream, epoch, holdings, arrivals, has_keepsakes, last_uses, ..Self::NONE }
     }
 }

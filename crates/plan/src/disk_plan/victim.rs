@@ -34,7 +34,7 @@ impl Victim {
         let worth = entry.worth();
         let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
         Self {
-            is_cheap: worth == Place::None || can_come_again,
+            is_cheap: worth >= Place::Keepsake || can_come_again,
             worth,
             rank: entry.rank(),
             sample: Reverse(sample),

@@ -6,21 +6,34 @@ use super::{
 };
 use crate::{Arrival, Needs, SampleId, Stream, Wanted};
 
+/// Slices whose weights deviate by less, as a share of their mean, cost a budget little.
+const UNEVEN_DEVIATION: f64 = 0.15;
+const RATION_DIVISOR: u64 = 32;
+
 impl DiskPlan {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
     pub(super) fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
         arrivals.sort_by_cached_key(|arrival| arrival.segment);
+        let may_have_stripes = self.may_have_stripes();
         for (index, arrival) in arrivals.iter().enumerate() {
-            let costs_nothing = !arrival.uses.is_empty() && arrival.uses.iter().all(|&used| self.holds(used));
+            // What stripes bring on the off chance would push out other samples in no fixed order.
+            let costs_nothing = !arrival.uses.is_empty()
+                && arrival.uses.iter().all(|&used| self.holds(used))
+                && !(may_have_stripes && self.is_striped(arrival));
             for &sample in &arrival.wants {
                 let Some(entry) = self.entries.get_mut(sample) else { continue };
                 (entry.offered, entry.arrival) = (true, Some(index as u32));
                 entry.awaited = costs_nothing && !entry.held;
             }
         }
-        let mut restorable = self.slice_samples;
-        for sample in self.missing_that_would_fit() {
+        let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
+        let mut ration = self.ration_bytes();
+        for sample in self.missing_that_would_fit(limit) {
             let entry = &mut self.entries[sample];
+            if entry.place == Place::Lasting {
+                let Some(left) = ration.checked_sub(entry.size) else { continue };
+                ration = left;
+            }
             entry.awaited = entry.offered;
             // Copies with a due date are replaced by the scheme in time; lasting ones never would be.
             if !entry.offered && entry.place == Place::Lasting && restorable > 0 {
@@ -40,6 +53,18 @@ impl DiskPlan {
             (arrival, to_come as u32)
         };
         self.arrivals = arrivals.into_iter().map(await_arrival).collect();
+        self.leave_room_for_stripes(limit);
+    }
+
+    /// How much of its lasting copies the disk takes back in this epoch. A budget that holds the corpus only beside a
+    /// mean slice loses much of it beside a light one, and all of that at once could cost over half of uncoded delivery.
+    fn ration_bytes(&self) -> u64 {
+        let (corpus_bytes, workers) = (self.sizes.bytes(), self.sizes.samples() / self.slice_samples.max(1));
+        let has_shrunk = self.stream == Stream::Everything
+            && self.budget.bytes(0) < corpus_bytes
+            && self.sizes.slice_deviation(workers) > UNEVEN_DEVIATION
+            && self.used_bytes > corpus_bytes / 3;
+        if has_shrunk { corpus_bytes / RATION_DIVISOR } else { u64::MAX }
     }
 
     /// This worker's exceptions to the layout, as things stand.
@@ -59,8 +84,8 @@ impl DiskPlan {
             Wanted::AllBut(self.sorted(|entry| entry.offered && !entry.awaited))
         };
         let mut lacks = self.sorted(|entry| entry.uses > 0);
-        lacks.retain(|&sample| !(self.holds(sample) && is_usable(sample)));
-        Needs { wanted, lacks }
+        lacks.retain(|&sample| !(self.is(sample, |it| it.held && !it.is_forgone) && is_usable(sample)));
+        Needs { wanted, lacks, resends: self.resends() }
     }
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.

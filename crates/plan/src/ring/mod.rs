@@ -45,6 +45,9 @@ use crate::{
 /// from the start of their era.
 const CACHE_BYTES: usize = 256 << 20;
 
+/// Among more, a sample seldom comes back before its room is wanted.
+const MOST_WORKERS_FOR_KEEPSAKES: usize = 8;
+
 pub(crate) struct RingScheme {
     lanes: Lanes,
     seats: Seats,
@@ -134,6 +137,10 @@ impl Scheme for RingScheme {
                 cursor.groups(&lane, &self.seats, rotation, numbers.clone(), emit);
             }
         }
+    }
+
+    fn has_keepsakes(&self) -> bool {
+        self.seats.counts().len() <= MOST_WORKERS_FOR_KEEPSAKES
     }
 
     fn last_uses(&mut self, stream: Stream, epoch: Epoch, worker: WorkerIx) -> Vec<LastUse> {

@@ -14,7 +14,6 @@ use crate::{corpus::MemoryCorpus, scenario::Scenario};
 pub struct Slices {
     pub spec: JobSpec,
     pub corpus: Arc<MemoryCorpus>,
-    has_peers: bool,
     known: BTreeMap<(PortionId, Vec<String>), Dealt>,
     /// Only for arrivals; slices come from a fresh one each time.
     planner: Option<(Membership, Box<dyn Scheme>)>,
@@ -25,24 +24,9 @@ impl Slices {
         Self {
             spec: scenario.spec.clone(),
             corpus: scenario.corpus.clone(),
-            has_peers: scenario.link.peers.is_some(),
             known: BTreeMap::new(),
             planner: None,
         }
-    }
-
-    /// The one exception that docs/promises.md makes to the default budget, from the samples' true sizes. Else 0.
-    pub fn budget_for_heavy_tails(&self, workers: u32) -> u64 {
-        let JobSpec { scheme, spare, sizes, .. } = &self.spec;
-        if *scheme != reshuffle_plan::SchemeKind::Ring || *spare < 2.0 || self.has_peers {
-            return 0;
-        }
-        let each = || (0..sizes.samples()).map(|sample| self.corpus.label_of(sample).size as f64);
-        let (samples, workers, total) = (f64::from(sizes.samples()), f64::from(workers), each().sum::<f64>());
-        let unevenness = samples * each().map(|size| (size / total).powi(2)).sum::<f64>();
-        let is_heavy = unevenness > 6.0 && (unevenness - 1.0) * workers / samples > 0.25;
-        let bytes = total.min((1.0 + spare) * (total / workers + each().fold(0.0, f64::max)));
-        if is_heavy { bytes as u64 + sizes.validation_bytes() } else { 0 }
     }
 
     /// In training order, and empty for a worker that is no member.

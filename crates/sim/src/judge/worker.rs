@@ -170,12 +170,8 @@ impl WorkerWatch {
         let Some(roster) = &known.roster else { return Ok(()) };
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
-        let least =
-            if self.setup.own_spare.is_none() { slices.budget_for_heavy_tails(roster.count()) } else { 0 };
-        let budget = |slice_bytes: u64| {
-            self.setup
-                .disk_bytes
-                .unwrap_or(least.max(slice_bytes + known.validation_bytes + spare_bytes as u64))
+        let budget = |slice_bytes| {
+            self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
         };
         let held_bytes = known.held_over.as_ref().map_or(0, |&(_, bytes)| bytes);
         let readable_bytes = known.readable_bytes.max(held_bytes);

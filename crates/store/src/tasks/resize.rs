@@ -20,7 +20,6 @@ pub struct GrowTask {
     pub(crate) needed_bytes: u64,
     pub(crate) wanted_bytes: u64,
     pub(crate) leave_free_bytes: u64,
-    pub(crate) ample_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -33,11 +32,6 @@ pub struct Grown {
 }
 
 impl GrowTask {
-    /// Grows beyond what is wanted, up to so many bytes, as far as that leaves as many free for others.
-    pub fn or_amply(self, ample_bytes: u64) -> Self {
-        Self { ample_bytes, ..self }
-    }
-
     pub fn run(self, disk: &dyn Disk) -> Grown {
         let refusal = self.grow(disk).err();
         Grown { data_bytes: disk.len(File::Data).ok(), refusal, free_bytes: disk.free_bytes() }
@@ -49,7 +43,6 @@ impl GrowTask {
             |bytes| len.saturating_add(free.saturating_sub(FOR_RECORDS_BYTES).saturating_sub(bytes));
         let target =
             self.wanted_bytes.min(leaving(self.leave_free_bytes)).max(self.needed_bytes.min(leaving(0)));
-        let target = target.max(self.ample_bytes.min(leaving(self.ample_bytes.max(self.leave_free_bytes))));
         // A quota shows only as a refusal, so the longest length that it allows is found by halving.
         let (mut step, mut outcome) = (target.saturating_sub(len), Ok(()));
         while step > 0 && len < target {

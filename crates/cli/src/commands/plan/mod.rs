@@ -16,7 +16,7 @@ use reshuffle_corpus::Location;
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
-    may_be_too_low, steady_forecast, warnings,
+    steady_forecast, warnings,
 };
 use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_wire::repair::RepairMode;
@@ -37,7 +37,7 @@ pub struct Args {
     /// How many workers
     #[arg(long, value_name = "K", value_parser = flags::numbered_workers, allow_negative_numbers = true)]
     workers: Membership,
-    /// Each worker's budget for samples [default: its slice plus the spare, or more if sizes are very uneven]
+    /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Say how much spare this period needs
@@ -55,6 +55,9 @@ pub struct Args {
     /// With --train-s, how many epochs they train for
     #[arg(long, value_name = "E", default_value_t = 10, requires = "train_s", value_parser = clap::value_parser!(u32).range(1..))]
     train_epochs: u32,
+    /// With --train-s, what the workers' flag of this name will be
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration, allow_hyphen_values = true)]
+    trust_hashes_for: Duration,
     /// Print the figures of --scheme as JSON, instead of a table of all schemes
     #[arg(long)]
     json: bool,
@@ -128,12 +131,6 @@ pub fn run(args: Args) -> Result<()> {
     for warning in warnings(&job.spec, job.key_bytes, &job.members, &[job.disk.into()], job.transport) {
         eprintln!("warning: {warning}");
     }
-    if may_be_too_low(&job) {
-        eprintln!(
-            "warning: a disk holds so few of these large samples that the forecast may be too low, by up to a \
-             third; measure with `reshuffle bench`, or raise --disk"
-        );
-    }
     // A path that cannot be written should fail now, not after minutes of planning.
     let unwritable = |path: &PathBuf| format!("cannot write {}; choose another --svg", path.display());
     if let Some(path) = &args.svg {
@@ -148,7 +145,11 @@ pub fn run(args: Args) -> Result<()> {
     let all_schemes = SchemeKind::ALL.into_iter().rev();
     let rows =
         all_schemes.map(|scheme| if scheme == flags.scheme() { Ok(chosen.clone()) } else { plan(scheme) });
-    let training = args.train_s.map(|it| Training { epoch_s: it.as_secs_f64(), epochs: args.train_epochs });
+    let training = args.train_s.map(|it| Training {
+        epoch_s: it.as_secs_f64(),
+        epochs: args.train_epochs,
+        trust_hashes_s: args.trust_hashes_for.as_secs_f64(),
+    });
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
     let out = &mut stdout();
     if args.json {
@@ -180,7 +181,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         table::write_transports(out, &job, &args, &args.choose(&job, &chosen)?)?;
         if let Some((training, idle)) = training.zip(idle) {
-            table::write_idle(out, training, &idle)?;
+            table::write_idle(out, &job, training, &idle)?;
         }
         if let Some(target) = args.target_period {
             table::write_target(out, &job, target, args.spare_for(&job, target)?)?;

@@ -150,8 +150,8 @@ pub fn write_disk_advice(out: &mut impl Write, job: &Job) -> Result<()> {
     Ok(())
 }
 
-pub fn write_idle(out: &mut impl Write, training: Training, times: &[Idle]) -> Result<()> {
-    let Training { epoch_s, epochs } = training;
+pub fn write_idle(out: &mut impl Write, job: &Job, training: Training, times: &[Idle]) -> Result<()> {
+    let Training { epoch_s, epochs, trust_hashes_s } = training;
     writeln!(out, "\nIdle time of trainers that take {} an epoch:", show_seconds(epoch_s))?;
     let in_all = format!("{epochs} epochs");
     write_line(
@@ -170,6 +170,13 @@ pub fn write_idle(out: &mut impl Write, training: Training, times: &[Idle]) -> R
             format!("{:.1}%", 100.0 * idle.idle_s / run_s.max(f64::MIN_POSITIVE)),
         ];
         write_line(out, show(idle.early_start), &cells)?;
+    }
+    if job.rates.disk.is_none() && epoch_s > trust_hashes_s {
+        let slice = show_bytes(job.slice_bytes() as u64);
+        writeln!(
+            out,
+            "Each wait also lasts until a disk has read back its {slice}. Give --disk-rate to count that."
+        )?;
     }
     Ok(())
 }

@@ -31,7 +31,7 @@ pub struct NetworkFlags {
     /// What all relays together can send to the workers [default: enough]
     #[arg(long, value_name = "RATE", value_parser = units::bits_per_second, allow_hyphen_values = true)]
     relay_rate: Option<u64>,
-    /// What each worker's disk can write, such as 500MB/s [default: enough]
+    /// What each worker's disk can write, and read back, such as 500MB/s [default: enough]
     #[arg(long, value_name = "RATE", value_parser = units::bits_per_second, allow_hyphen_values = true)]
     disk_rate: Option<u64>,
 }

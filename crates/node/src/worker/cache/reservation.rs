@@ -122,10 +122,7 @@ impl Reservation {
 
     pub fn begin_room_check(&mut self, contents: &mut Contents) -> GrowTask {
         self.asked_for = self.lengths(contents);
-        let (needed, wanted) = self.asked_for;
-        // Nobody has asked for the larger budget of very uneven samples, so it must not fill the file system.
-        let usual = wanted.min(contents.plan.usual_budget_bytes());
-        contents.store.begin_grow(needed, usual, self.margin_bytes).or_amply(wanted)
+        contents.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
     }
 
     /// Fails if the file cannot hold the slices, or the disk is broken.
