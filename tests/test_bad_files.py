@@ -247,13 +247,12 @@ def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):
     rest = tarfile.TarInfo("b.jpg")
     rest.size = len(sound) - 4096 - 512 - 1024
     whole = sound[:4096] + rest.tobuf(tarfile.GNU_FORMAT) + b"y" * rest.size + bytes(1024)
-    (folder / "0.tar").write_bytes(whole)
-    assert indexed(folder)[0] == 2
     assert whole[:4096].ljust(len(whole), b"\0") == sound
-    (folder / "0.tar").unlink()
-    (folder / "1.tar").write_bytes(sound)
-    assert_refused(plan_of(folder), folder / "1.tar", "zeros")
+    assert_refused(plan_of(folder), folder / "0.tar", "zeros")
     assert indexed(folder, "--corpus-rules", "0.1.0")[0] == 1
+    (other := folder / "whole").mkdir()
+    (other / "0.tar").write_bytes(whole)
+    assert indexed(other)[0] == 2
 
 
 def test_the_top_index_of_mds_says_which_shards_count(folder):

@@ -40,7 +40,7 @@ def test_a_worker_takes_only_one_kind_of_budget(tmp_path):
 
 
 def test_a_job_that_has_begun_goes_on_with_a_spare_that_no_longer_fits(tmp_path):
-    write_corpus(tmp_path / "even", samples=1600)
+    write_corpus(tmp_path / "even", samples=3200, sample_bytes=44)
     corpus_bytes = sum(path.stat().st_size for path in (tmp_path / "even").rglob("*") if path.is_file())
     flags = ["--spare", 4, "--disk", corpus_bytes * 31 // 160]
     with Cluster(tmp_path / "even", tmp_path / "job", 16, *flags, "--keep-spare") as cluster:

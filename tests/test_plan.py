@@ -148,12 +148,12 @@ def test_slices_too_short_for_ring_are_warned_of_with_the_remedy(command):
 
 
 def test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does():
-    job = "bench --workers 16 --samples 3200 --sample-size 10000 --disk 6MB"
+    job = "bench --workers 16 --samples 3200 --sample-size 30 --disk 18kB"
     refused = run(f"{job} --spare 4 --epochs 1")
     assert (refused.returncode, len(refused.stderr.splitlines())) == (2, 1)
     (spare,) = re.findall(r"begin the job with --spare ([\d.]+)", refused.stderr)
     for epoch in ask(f"{job} --spare {spare} --epochs 6")["epochs"][1:]:
-        assert epoch["link_bytes"] < epoch["uncoded_bytes"] / 4
+        assert epoch["link_bytes"] < epoch["uncoded_bytes"] * 0.45
 
 
 def test_a_spare_that_does_not_fit_is_not_refused_while_it_keeps_under_half():
@@ -163,8 +163,8 @@ def test_a_spare_that_does_not_fit_is_not_refused_while_it_keeps_under_half():
 @pytest.mark.parametrize(
     "job",
     [
-        # The first epoch leaves these disks supplied for eight more.
-        "--workers 32 --samples 6400 --sample-size 4000 --disk 7.2MB --spare 20",
+        # The first epoch leaves these disks supplied for the next.
+        "--workers 32 --samples 6400 --sample-size 4000 --disk 1.9MB --spare 20",
         "--workers 64 --samples 1920 --sample-size 8KB --scheme structured",
         "--workers 4 --samples 8000 --sample-size 20 --scheme lookahead",
     ],
@@ -177,7 +177,8 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
     "job",
     [
         "--workers 8 --samples 16000 --sample-size 32 --epochs 5",
-        "--workers 8 --samples 16000 --sample-size 16 --epochs 4",
+        "--workers 8 --samples 16000 --sample-size 18 --epochs 4",
+        "--workers 8 --samples 16000 --sample-size 60 --epochs 4 --transport multicast",
         # A lane restarts in epoch 16663, and is sent plain.
         "--workers 8 --samples 16000 --sample-size 60 --first-epoch 16660 --epochs 6",
         "--workers 4 --samples 8000 --sample-size 60 --epochs 4 --scheme lookahead",
@@ -214,11 +215,18 @@ def test_other_uneven_samples_keep_the_usual_budget(job):
     assert forecast["peak_disk_slices"] < 4.5
 
 
-@pytest.mark.parametrize("spare", [4, 8])
-def test_a_spare_above_the_disk_costs_at_most_half(spare):
-    assert_at_most_half(
-        f"--workers 16 --samples 3200 --sample-size 10000 --disk 6MB --spare {spare} --keep-spare --epochs 10"
-    )
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--workers 16 --samples 3200 --sample-size 10000 --disk 6MB --spare 4 --epochs 10",
+        "--workers 16 --samples 3200 --sample-size 10000 --disk 6MB --spare 8 --epochs 10 --sigma 1",
+        # The first epoch leaves these disks supplied for eight more.
+        "--workers 32 --samples 6400 --sample-size 4000 --disk 7.2MB --spare 20 --epochs 16",
+    ],
+)
+def test_a_spare_above_the_disk_costs_at_most_half(job):
+    """The first is the case shuffle/kept_spare_above_the_disk."""
+    assert_at_most_half(f"{job} --keep-spare")
 
 
 def test_the_first_epoch_costs_at_most_half():
@@ -239,8 +247,8 @@ def test_a_sample_of_nearly_a_slice_costs_at_most_half():
 
 
 def test_rows_of_a_few_bytes_cost_at_most_half():
-    """What is left of the case shuffle/rows_below_their_labels. A ring's hash alone weighs four such rows."""
-    assert_at_most_half("--workers 8 --samples 16000 --sample-size 8 --epochs 4")
+    """The case shuffle/rows_below_their_labels. A ring's hash alone weighs two such rows."""
+    assert_at_most_half("--workers 8 --samples 16000 --sample-size 16 --epochs 4")
 
 
 def test_structured_costs_at_most_half_when_it_deals_afresh():

@@ -113,7 +113,7 @@ def test_a_node_that_refuses_its_input_ends_the_commands_of_all(site, corpus):
 
 
 def test_a_new_job_whose_spare_the_machines_cannot_hold_is_refused(site, tmp_path):
-    write_corpus(tmp_path / "even", samples=3200)
+    write_corpus(tmp_path / "even", samples=3200, sample_bytes=44)
     flags = ["--corpus", tmp_path / "even", "--transport", "relay", "--spare", "4", "--own-spare", "2"]
     assert_refused_by_all(site.launch("abcdefghijklmnop", *flags), "begin the job with --spare 2")
 

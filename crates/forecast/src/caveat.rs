@@ -272,7 +272,7 @@ impl Model {
         let cost =
             |epoch: &Figures| (epoch.link_bytes as f64 + order_bytes) / epoch.uncoded_bytes.max(1) as f64;
         let costs: Vec<f64> = epochs.later.iter().map(cost).collect();
-        let (mean, deviation) = mean_and_deviation(&costs[settling as usize..]);
+        let (mean, rare) = mean_and_rare_cost(&costs[settling as usize..]);
         let is_sent = !Budget::holds_whole_corpus(job.disk, &job.spec, self.workers);
         let Restart { of_corpus, of_step } = if is_sent { self.restart } else { Restart::default() };
         let moved_bytes = job.spec.sizes.bytes() as f64 - slice_bytes;
@@ -281,7 +281,7 @@ impl Model {
         let worst = costs.iter().copied().fold(0.0, f64::max);
         if worst > 0.5 {
             Outlook::OverHalf
-        } else if worst > MAX_PLANNED_COST || (mean + DEVIATIONS * deviation).max(at_a_restart) > 0.5 {
+        } else if worst > MAX_PLANNED_COST || rare.max(at_a_restart) > 0.5 {
             Outlook::Doubtful
         } else {
             Outlook::UnderHalf
@@ -304,11 +304,18 @@ fn bytes_of_a_plain_step(job: &Job) -> f64 {
     sent.iter().map(|broadcast| meter.broadcast(broadcast).link).sum()
 }
 
-fn mean_and_deviation(values: &[f64]) -> (f64, f64) {
-    let count = values.len() as f64;
-    let mean = values.iter().sum::<f64>() / count;
-    let variance = values.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / count;
-    (mean, variance.sqrt())
+/// Epochs that cost next to nothing widen the deviation, but say nothing of costly ones. So a rare one is also estimated
+/// from those above the median alone.
+fn mean_and_rare_cost(costs: &[f64]) -> (f64, f64) {
+    let rare = |middle: f64, among: &[f64]| {
+        let squares: f64 = among.iter().map(|cost| (cost - middle).powi(2)).sum();
+        middle + DEVIATIONS * (squares / among.len() as f64).sqrt()
+    };
+    let (mean, mut sorted) = (costs.iter().sum::<f64>() / costs.len() as f64, costs.to_vec());
+    sorted.sort_by(f64::total_cmp);
+    let upper = &sorted[sorted.len() / 2..];
+    let from_upper = if costs.len() < MAX_EPOCHS as usize / 2 { f64::MAX } else { rare(upper[0], upper) };
+    (mean, rare(mean, costs).min(from_upper))
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use crate::{Broadcast, Label, SEGMENTS, SizeProfile, chain};
 
 /// Each receiver hears the whole block, so it must stay small.
 const MOST_SAMPLES: usize = 8;
-const ENOUGH_BYTES: u64 = 384;
+const ENOUGH_BYTES: u64 = 512;
 /// The receivers of so many rings fit the list in a datagram.
 const MOST_RINGS: usize = 5;
 /// A corpus of so many samples has some ten rings in each segment.

@@ -499,7 +499,7 @@ mod tests {
 
     #[test]
     fn each_ring_of_a_block_is_decoded_and_checked_by_itself() {
-        let samples: [&[u8]; 9] = [b"a", b"bb", b"ccc", b"d", b"ee", b"fff", b"g", b"hh", b"iii"];
+        let samples: [&[u8]; 9] = [b"a", b"bb", b"ccc", b"d", b"ee", b"fff", b"gg", b"hh", b"ii"];
         let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
         let header = Header::new(labels, rings(9).collect(), 0);
         let copy = |sample: usize, _, into: &mut [u8]| {
@@ -519,7 +519,7 @@ mod tests {
             Vec::from_iter((0..9).filter(passes))
         };
         assert_eq!(passed(sent.clone()), [1, 2, 6, 8]);
-        for at in (hashes_at + 64..hashes_at + 96).chain(sent.len() - 5..sent.len()) {
+        for at in (hashes_at + 64..hashes_at + 96).chain(sent.len() - 4..sent.len()) {
             let mut spoilt = sent.clone();
             spoilt[at] ^= 1;
             assert_eq!(passed(spoilt), [1, 2], "byte {at}");

@@ -1,4 +1,4 @@
-//! A disk that holds the promised spare, but far less than the layout.
+//! A disk that holds a few slices, but far less than the layout.
 //!
 //! Each copy that it gave up would come plain, to it alone, in the epoch in which it is due. Instead every sample has
 //! a turn to be *resent*, once in a few epochs, to all who lack it and need it before its next turn. Copies that such
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// With a smaller disk, in slices, resends would push out copies that are due before them.
-const LEAST_DISK_SLICES: f64 = 2.9;
+const LEAST_DISK_SLICES: f64 = 2.5;
 /// A layout that is no larger than this, in disks, loses too few copies for their owners to share a send.
 const LEAST_LAYOUT_DISKS: f64 = 1.2;
 /// Puts a copy behind all that are needed before their next turn.

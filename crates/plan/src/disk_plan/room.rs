@@ -162,25 +162,28 @@ impl DiskPlan {
         self.budget.bytes(self.outgoing_bytes.max(bytes_in(Place::Slice)) + bytes_in(Place::Validation))
     }
 
-    /// The coming layout's missing samples, as far as the `limit` reaches.
-    pub(super) fn missing_that_would_fit(&self, limit: u64) -> Vec<SampleId> {
+    /// Divides the coming layout at the `limit`. Returns the missing samples within it, and the held ones beyond.
+    pub(super) fn divide_layout(&self, limit: u64) -> (Vec<SampleId>, Vec<SampleId>) {
         let placed = || {
             let placed = self.entries.iter().filter(|(_, entry)| entry.place < Place::Keepsake);
             placed
                 .map(|(sample, entry)| (entry.place, !entry.held, sample, self.expected_size(sample, entry)))
         };
-        let mut bytes = 0;
         if placed().map(|item| item.3).sum::<u64>() <= limit {
-            return self.sorted(|entry| entry.place != Place::None && !entry.held);
+            return (self.sorted(|entry| entry.place != Place::None && !entry.held), Vec::new());
         }
 
         let mut layout: Vec<_> = placed().collect();
         layout.sort_unstable();
-        let fitting = layout.into_iter().filter(|&(place, _, _, size)| {
-            let fits = place <= Place::Slice || bytes + size <= limit;
-            bytes += if fits { size } else { 0 };
-            fits
-        });
-        fitting.filter(|&(_, missing, ..)| missing).map(|(_, _, sample, _)| sample).collect()
+        let (mut within, mut beyond, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (place, is_missing, sample, size) in layout {
+            if place <= Place::Slice || bytes + size <= limit {
+                bytes += size;
+                within.extend(is_missing.then_some(sample));
+            } else {
+                beyond.extend((!is_missing).then_some(sample));
+            }
+        }
+        (within, beyond)
     }
 }

@@ -54,11 +54,12 @@ impl DiskPlan {
             return if room < 0 { 0 } else { SEGMENTS };
         }
         room -= i128::from(headroom);
-        let mut segment_limit = SEGMENTS;
-        for (arrival, _) in self.arrivals.iter().filter(|(_, to_come)| *to_come > 0) {
+        // Where stripes interleave, the room of side information counts only once it is free.
+        let (mut segment_limit, ends_in_turn) = (SEGMENTS, !self.awaits_stripes());
+        for arrival in self.awaited_arrivals() {
             let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
             room -= coming.map(|&sample| most(sample)).sum::<i128>();
-            let used = arrival.uses.iter().map(|&sample| &self.entries[sample]);
+            let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&sample| &self.entries[sample]);
             let freed = used.filter(|e| {
                 e.held && e.worth() == Place::Decoding && e.uses == 1 && e.place >= Place::Keepsake
             });

@@ -16,32 +16,46 @@ const RECEIVERS_IN_FLIGHT: u64 = 384;
 const MOST_PACKETS: u64 = 4;
 
 impl DiskPlan {
-    /// Forgoes side information until the stream fits, however its stripes interleave.
-    pub(super) fn leave_room_for_stripes(&mut self, limit: u64) {
-        if !self.may_have_stripes() {
+    /// Settles what stays, so that nothing has to make way in the middle of the stream, however its stripes interleave.
+    /// The layout has no room for the held samples that are `beyond_limit`.
+    pub(super) fn leave_room_for_stripes(&mut self, limit: u64, beyond_limit: Vec<SampleId>) {
+        if !self.awaits_stripes() {
             return;
         }
+        for sample in beyond_limit {
+            self.update(sample, |entry| entry.place = Place::None);
+        }
+        let (forgone, peak_bytes) = self.side_information_in_the_way(limit);
+        for sample in forgone {
+            self.update(sample, |entry| entry.is_forgone = true);
+        }
+        let mut room = limit.saturating_sub(peak_bytes);
+        for sample in self.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
+            match room.checked_sub(self.most_bytes(sample)) {
+                Some(left) => room = left,
+                None => self.update(sample, |entry| entry.place = Place::None),
+            }
+        }
+    }
+
+    /// What must go for the stream to keep to the `limit`, and the most that the disk then holds.
+    fn side_information_in_the_way(&self, limit: u64) -> (Vec<SampleId>, u64) {
         let size = |sample| self.most_bytes(sample);
-        let awaited = self.arrivals.iter().filter(|(_, to_come)| *to_come > 0);
-        let arrivals = Vec::from_iter(awaited.map(|(arrival, _)| (arrival, self.is_striped(arrival))));
-        if !arrivals.iter().any(|&(_, is_striped)| is_striped) {
-            return;
-        }
         let is_only_side = |it| self.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
         let share = u64::from(self.slice_samples) * RECEIVERS_IN_FLIGHT / u64::from(self.sizes.samples());
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
         let mut side = VecDeque::new();
-        for (number, &(arrival, is_striped)) in arrivals.iter().enumerate() {
-            let gone_by = if is_striped { number + at_once } else { number };
-            side.extend(arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (gone_by, it)));
+        for (number, arrival) in self.awaited_arrivals().enumerate() {
+            side.extend(
+                arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (number + at_once, it)),
+            );
         }
-        side.make_contiguous().sort_by_key(|&(gone_by, _)| gone_by);
         let kept = self.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
         let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
-        let mut forgone = Vec::new();
-        for (number, (arrival, _)) in arrivals.into_iter().enumerate() {
+        let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
+        for (number, arrival) in self.awaited_arrivals().enumerate() {
             while let Some((_, sample)) = side.pop_front_if(|it| it.0 <= number) {
                 bytes -= size(sample);
             }
@@ -52,10 +66,18 @@ impl DiskPlan {
                 bytes -= size(sample);
                 forgone.push(sample);
             }
+            peak_bytes = bytes.max(peak_bytes);
         }
-        for sample in forgone {
-            self.entries[sample].is_forgone = true;
-        }
+        (forgone, peak_bytes)
+    }
+
+    /// Whether the stream does without it. Its room may then be taken at any time, so nothing should be decoded with it.
+    pub fn is_forgone(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.is_forgone)
+    }
+
+    pub(super) fn awaits_stripes(&self) -> bool {
+        self.may_have_stripes() && self.awaited_arrivals().any(|arrival| self.is_striped(arrival))
     }
 
     /// Saves most jobs a look at every group.

@@ -28,7 +28,8 @@ impl DiskPlan {
         }
         let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
         let mut ration = self.ration_bytes();
-        for sample in self.missing_that_would_fit(limit) {
+        let (missing, beyond_limit) = self.divide_layout(limit);
+        for sample in missing {
             let entry = &mut self.entries[sample];
             if entry.place == Place::Lasting {
                 let Some(left) = ration.checked_sub(entry.size) else { continue };
@@ -47,13 +48,14 @@ impl DiskPlan {
                 arrival.wants.iter().filter(|&&sample| self.is(sample, |entry| entry.awaited)).count();
             if to_come > 0 {
                 for &used in &arrival.uses {
-                    self.entries.get_or_insert(used, || Entry::new(0, Place::None)).uses += 1;
+                    self.entries.get_or_insert(used, || Entry::new(0, Place::None));
+                    self.update(used, |entry| entry.uses += 1);
                 }
             }
             (arrival, to_come as u32)
         };
         self.arrivals = arrivals.into_iter().map(await_arrival).collect();
-        self.leave_room_for_stripes(limit);
+        self.leave_room_for_stripes(limit, beyond_limit);
     }
 
     /// How much of its lasting copies the disk takes back in this epoch. A budget that holds the corpus only beside a
@@ -90,8 +92,12 @@ impl DiskPlan {
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.
     pub fn side_information(&self) -> impl Iterator<Item = (u32, SampleId)> {
-        let awaited = self.arrivals.iter().filter(|(_, to_come)| *to_come > 0);
-        awaited.flat_map(|(arrival, _)| arrival.uses.iter().map(|&used| (arrival.segment, used)))
+        self.awaited_arrivals().flat_map(|arrival| arrival.uses.iter().map(|&used| (arrival.segment, used)))
+    }
+
+    /// Those that have yet to bring something, in stream order.
+    pub(super) fn awaited_arrivals(&self) -> impl Iterator<Item = &Arrival> {
+        self.arrivals.iter().filter(|(_, to_come)| *to_come > 0).map(|(arrival, _)| arrival)
     }
 
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use reshuffle_plan::Mask;
+use reshuffle_plan::{Label, Mask};
 use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
@@ -106,7 +106,9 @@ impl Backlog {
             let labels = &block.header.labels;
             let wants =
                 labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample)));
-            let side_information = labels.iter().map(|label| contents.store.begin_read(label)).collect();
+            let read =
+                |it: &Label| contents.store.begin_read(it).filter(|_| !contents.plan.is_forgone(it.sample));
+            let side_information = labels.iter().map(read).collect();
             blocks.push(BlockToDecode { block, wants, side_information });
         }
         self.waiting_bytes -= bytes;
