@@ -86,6 +86,8 @@ struct Knowledge {
     waiting: BTreeMap<End, (u16, Wish)>,
     /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
     contested: BTreeSet<End>,
+    /// Those that have waited for a released slice which all ranks had given up.
+    too_late: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -348,6 +350,7 @@ impl WorkerWatch {
         let known = &mut self.process;
         known.waiting.remove(&at);
         known.contested.remove(&at);
+        known.too_late.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
             let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
             known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
@@ -448,6 +451,7 @@ impl WorkerWatch {
             }
             (Response::Refused(Refusal::Expired), Request::Epoch { .. })
                 if known.contested.contains(&from)
+                    && known.too_late.contains(&from)
                     && wish_of(&request).is_some_and(|it| !known.meets(&it, name)) =>
             {
                 self.process.waiting.remove(&from);
@@ -470,7 +474,10 @@ impl WorkerWatch {
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
         ensure!(
-            wish_of(request).is_none() || self.disk.has_saved(release) || self.disk.has_saved(&known.release),
+            wish_of(request).is_none()
+                || self.disk.has_failed
+                || self.disk.has_saved(release)
+                || self.disk.has_saved(&known.release),
             "promise 4: {name} hands over {release:?}, which a crash would make it forget"
         );
         ensure!(
@@ -612,9 +619,15 @@ impl Knowledge {
     /// Trainers have left a slice once all have asked for another.
     fn follow_the_ranks(&mut self, ranks: u16) {
         let is_left = |release: &Release| self.all_ranks(ranks, |wish| !self.is_met_by(wish, release));
+        let given_up =
+            self.release.iter().chain(self.held_over.iter().map(|it| &it.0)).filter(|it| is_left(it));
+        let too_late =
+            self.waiting.iter().filter(|(_, (_, wish))| given_up.clone().any(|it| self.is_met_by(wish, it)));
+        let too_late = Vec::from_iter(too_late.map(|(&end, _)| end));
         if self.handed_over.as_ref().is_some_and(is_left) {
             self.handed_over = None;
         }
+        self.too_late.extend(too_late);
         let is_left = |held: &Release| {
             self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
         };
