@@ -238,5 +238,6 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A spare above the disk](bug-a-spare-above-the-disk.md)
 - [Warnings that never came](bug-warnings-that-never-came.md)
 - [A forecast that stopped early](bug-a-forecast-that-stopped-early.md)
+- [A forecast for large samples](bug-a-forecast-for-large-samples.md)
 - [Tiny rows cost over half](bug-tiny-rows-over-half.md)
 - [Heavy tails cost over half](bug-heavy-tails-over-half.md)

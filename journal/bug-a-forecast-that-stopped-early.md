@@ -1,14 +1,12 @@
 # A forecast that stopped early
 
-Cases: `shuffle/plan_stops_too_early`; `shuffle/plan_too_low_for_large_samples` is still open.
+Cases: `shuffle/plan_stops_too_early`.
 
 **How it showed.** On disks below the layout a real job sent 1.75 times the forecast.
 
 **Cause.** `plan` averaged 4 to 12 epochs, which the first fill had paid for.
 
 **Fix.** On such disks it lets one cycle of the scheme go by, and averages whole cycles after that. The case's 72 epochs, the cheap first ones among them, now come to 0.93 of the forecast.
-
-Where a disk holds a dozen samples of several blocks, the forecast is still low. The excess depends on [how stripes interleave](a-forecast-from-the-real-planner.md#against-real-processes), which a forecast with no clock does not know. `plan` now says so, which is no fix.
 
 **Cost.** More epochs to plan, on such disks only.
 

@@ -1,17 +1,43 @@
 # Heavy tails cost over half
 
-Cases: `shuffle/rare_epoch_over_half`, which is now warned of, and still open as `shuffle/few_workers_over_half`.
+Cases: `shuffle/rare_epoch_over_half`, `shuffle/few_workers_over_half`, `shuffle/samples_of_several_slices`.
 
-**How it showed.** With sigma 2 and 16 samples a worker, epochs cost 0.6 to 0.96 of uncoded. Jobs of 3 or 4 workers had a rare one over half, and no warning.
+**How it showed.** Jobs of 3 or 4 workers with uneven samples had a rare epoch over half of uncoded. With sigma 2 and 16 samples a worker, one in seven was.
 
-**Cause.** The default spare was twice the mean slice. A sample of that order found no room as side information, and was sent again and again. Among a few workers room is not enough: 4 workers cost 0.52 on any disk short of the corpus, since a heavy sample pads its ring.
+**Cause.** Lanes take turns, and a few heavy samples make one lane outweigh the others. Three workers hold the whole corpus, but a budget falls beside a light slice, and all that it had lost came back in one epoch.
 
-**Fix.** Where sizes have [a heavy tail](../docs/promises.md#the-promises), the default budget under `ring` is at least (1 + spare) times the mean slice and the largest sample together, and the job says so. Other jobs' budgets are as they were, and so is any that the user names.
+**Fix.** What is kept changed, and not how much. Among up to 8 workers, heavy samples that the layout is done with [stay while there is room](../crates/plan/src/disk_plan/keepsakes.rs). Soon all workers have the heaviest, which then
+never cross the link again. A budget that grows again takes back a 32nd of the corpus in each epoch.
 
-A first rule took in every job whose slices deviate by a fifth, and gave up to 8 workers the whole corpus. It cured the rare epochs too, but broke the promise of the budget for ordinary jobs: 5 workers of 40 samples and sigma 1 each held everything, and coded nothing. In forecasts of 56 jobs over 60 epochs, those past the present thresholds all had an epoch at 0.43 or more on the old budget. Few workers with a lighter tail, and slices of a few samples, keep the old budget and are warned.
+| workers, samples, sigma | worst of 300 epochs and 4 seeds, by the forecast: before | after |
+|---|---|---|
+| 3, 144, 1.9 | 0.71 | 0.45 |
+| 4, 152, 1.3 | 0.52 | 0.42 |
+| 4, 64, 1 | 0.60 | 0.45 |
+| 4, 400, 2 | 0.75 | 0.49 |
+| 6, 120, 1.5 | 0.63 | 0.63 |
+| 16, 256, 2 | 0.62 | 0.62 |
 
-What is left: a sample that changes owner must cross the link unless its next owner holds it already. One that outweighs the rest of what moves, and that the disks have no room to keep, takes some epoch over half under any scheme.
+**Cost.** Such disks are fuller, within the same budget.
 
-**Cost.** Disk, for such jobs only: 11 slices for 16 workers of 16 samples and sigma 2, and 22 for 64 workers. That is about three times what the heaviest slice needed anyway, and a worker reserves it, as far as that leaves as much again free: a job that fitted before must not fill the disk on which trainers save. `--own-spare 2` gives the old budget. This breaks the promise of the default budget as it first stood, so it is a known issue, which `test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare` shows.
+## Half the bytes, or the default budget
 
-**Tests.** `test_very_uneven_samples_cost_at_most_half_on_default_disks`, `test_other_uneven_samples_keep_the_usual_budget`, `test_a_rare_epoch_over_half_among_few_workers_is_warned_of`, `test_the_larger_budget_of_a_heavy_tail_does_not_fill_the_file_system`.
+An earlier fix gave heavy tails a default budget of (1 + spare) times the mean slice and the largest sample together: 11 slices for the last row. That broke the promise of the budget, and is undone.
+
+No delivery keeps both for every corpus. When an epoch is released, a worker with slices of the usual weight holds at most about 2 slices beside its own. If it is next dealt a sample of H slices, at least H - 2 must cross the link, however
+they are coded. Uncoded delivery sends at most K slices to K workers. So from H = K / 2 + 2 on, that epoch is over half.
+
+The budget wins. It was promised with no exception, where [promise 5](../docs/promises.md#the-promises) always excepted such samples. And a full disk can end a job, where more bytes only slow it. The warning names the `--disk` that
+keeps the half, so a job takes more only when it is given more.
+
+## What is left
+
+The last two rows lie below that bound, so it does not show that they must cost over half. Their mean epochs cost 0.29 and 0.42. In the last, the largest sample weighs 3 slices and alone costs 0.19 in every epoch. These were tried in the forecast:
+
+- Heavy side information goes first, or is done without: the worst epochs moved by 0.05 at most, in either direction.
+- A worker takes nothing that its layout has no room for: the same.
+- The heaviest stay even before copies that are due: 5 workers gained, but 8 went from 0.76 to as much as 1.01.
+
+Sending heavy samples plain and in turn, outside their lanes, was only worked out. It leaves the last row at about 0.5.
+
+**Tests.** `test_very_uneven_samples_cost_at_most_half_on_default_disks`, `test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare`, `test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning_names`.

@@ -15,4 +15,7 @@ before the library sees it.
 **Found later.** A count in a dictionary's header, or at the start of a run of deltas, had the library reserve up to 8 TB. `parquet_pages.rs` checks those
 first, and unpacks such pages twice to do so. It goes by the pages' own headers: at first it went by the encodings that the footer lists, which can lie too. The test is `test_a_page_that_overstates_its_count_is_named`.
 
+Counts that agree can lie too. A file of 600 bytes whose footer, pages and runs all claimed 32 million values took 2 GB, and so did one page's claim of its unpacked size. What a row group's pages would take now counts towards
+the limit on bombs, before anything is reserved. The test is `test_a_file_that_lies_alike_everywhere_is_named_before_it_takes_all_memory`.
+
 **Cases.** `corpus/parquet_kills_the_process`.

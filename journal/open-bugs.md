@@ -45,11 +45,11 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `shuffle/first_epoch` | Disks start empty, so every byte must cross the link once. No fix is possible. |
-| `shuffle/samples_of_several_slices` | A sample that the disks have no room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md). |
-| `shuffle/rows_below_their_labels` | [Ids, keys and framing](bug-tiny-rows-over-half.md) outweigh the rows. |
-| `shuffle/kept_spare_above_the_disk` | [The spare fixes the slices](bug-a-spare-above-the-disk.md), so a job that has begun cannot take a smaller one. |
-| `shuffle/structured_over_half` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
+| `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
+| `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
+| `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
+| `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
+| `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
 
 ## Suspected, and still without a test
 
@@ -57,4 +57,3 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 - Two restarts of a worker around [a request that was taken back too late](bug-a-request-taken-back.md) end in `SliceExpired`, and a look between a trainer's polls counts as a restart.
 - `status` says that the job waits for you while two senders with partial copies keep it going.
 - Multicast that reaches no worker, with a `--rate` of ten times the ports', cost 3.7 passes.
-- A Parquet file that lies alike in its footer, a page's header and a delta run can probably reserve gigabytes.

@@ -32,4 +32,4 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 **The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
 
 **D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 54776ff, though no run there met it.
-So is the larger default budget of a heavy tail (D40), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
+So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.

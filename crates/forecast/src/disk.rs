@@ -71,7 +71,10 @@ impl Disk {
             epoch.peak_bytes = plan.budget_bytes().min(self.slice_bytes + epoch.stored_bytes);
             plan.held()
         } else {
-            let mut receiving = self.begin(job, share, &[]);
+            // A budget that falls does so at the release, when the slice cannot make way yet.
+            let mut receiving = self.begin(job, share, &self.slice);
+            receiving.plan.unpin_all();
+            receiving.plan.take_spent();
             receiving.receive_before(SEGMENTS);
             let fetched = receiving.fetch();
             let Receiving { mut plan, needs, stored_bytes, peak_bytes, missed, .. } = receiving;
@@ -96,12 +99,13 @@ impl Disk {
     pub fn begin<'a>(&self, job: &'a Job, share: Share, pinned: &[SampleId]) -> Receiving<'a> {
         let mut arrivals = offered(&share);
         let mut plan = self.plan(job, share, pinned);
-        let (needs, peak_bytes) = (plan.needs(), plan.used_bytes());
+        let peak_bytes = plan.used_bytes();
+        plan.take_spent();
+        plan.shed_excess();
+        let needs = plan.needs();
         let resent = |&sample: &SampleId| Some(Arrival::plain(plan.segment_of(sample)?, sample));
         arrivals.extend(needs.resends.iter().filter_map(resent));
         arrivals.sort_by_key(|arrival| arrival.segment);
-        plan.take_spent();
-        plan.shed_excess();
         Receiving { job, plan, needs, arrivals: arrivals.into(), stored_bytes: 0, peak_bytes, missed: 0 }
     }
 }

@@ -1,0 +1,26 @@
+# A forecast for large samples
+
+Case: `shuffle/plan_too_low_for_large_samples`.
+
+**How it showed.** Where a disk held a dozen samples of several blocks each, a real job sent 1.1 to 1.55 times what `plan` said.
+
+**Cause.** Such a group takes the room of what it brings with its first stripe, and frees its side information only after its last. Senders encode many groups at once, so a real
+worker ran out of room, and lost samples by chance. No forecast can follow that. And the forecast let the last slice go before a budget fell, where a real one falls while trainers read.
+
+**Fix.** The job no longer leaves it to chance. A worker [settles from the start](../crates/plan/src/disk_plan/stripes.rs) what stays, so that its groups fit in any order, and reports as lacking the side information that is in the way. That costs a
+group one packet, however many lack it. Nothing is decoded with such a sample, and the segment limit counts no room that is yet to be freed. The forecast runs the same code.
+
+Keeping groups apart would save those packets. But it puts them on one thread, or makes the stream wait for each, and from a bucket either takes several times as long.
+
+| `bench` over `plan`, and the real cost as a share of uncoded, over 8 epochs | before | after |
+|---|---|---|
+| 16 workers, 64 x 3 MB | 1.28, 0.21 | 1.00, 0.23 |
+| 12 workers, 72 x 3 MB, sigma 0.5 | 1.08, 0.26 | 1.00, 0.26 |
+| 8 workers, 48 x 5 MB, `--spare 0` | 1.36, 0.97 | 1.00, 1.00 |
+| 8 workers, 64 x 5 MB, `structured`, `--spare 1` | 1.12, 0.58 | 1.00, 0.79 |
+
+**Cost.** Those bytes. A worker allows for about 64 groups in flight in the whole job. With more, it makes room as it did before.
+
+**The read-back.** `plan --train-s` also left out the wait for [the read of the slice](reading-back.md). Each wait now lasts at least for that, at `--disk-rate`. With no rate, it says so.
+
+**Tests.** `test_plan_holds_for_a_few_samples_of_several_blocks_each`, `test_each_wait_lasts_until_the_slice_has_been_read_back`.
