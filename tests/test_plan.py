@@ -177,7 +177,7 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
     "job",
     [
         "--workers 8 --samples 16000 --sample-size 32 --epochs 5",
-        "--workers 8 --samples 16000 --sample-size 18 --epochs 4",
+        "--workers 8 --samples 16000 --sample-size 20 --epochs 4",
         "--workers 8 --samples 16000 --sample-size 60 --epochs 4 --transport multicast",
         # A lane restarts in epoch 16663, and is sent plain.
         "--workers 8 --samples 16000 --sample-size 60 --first-epoch 16660 --epochs 6",
@@ -242,7 +242,7 @@ def test_samples_of_several_slices_cost_at_most_half(disk):
 
 
 def test_a_sample_of_nearly_a_slice_costs_at_most_half():
-    """What is left of the case shuffle/few_workers_over_half. The lane of such a sample outweighs the others."""
+    """What is left of the case shuffle/few_workers_over_half. Such a sample overloads its lane."""
     assert_at_most_half("--workers 6 --samples 120 --sigma 1.5 --sample-size 20000 --epochs 60")
 
 
