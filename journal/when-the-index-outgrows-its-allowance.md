@@ -52,8 +52,22 @@ after 87 epochs and 13 MB after 322, of a budget of 44. The total held, but the 
 So once the mean sample lies in more than 8 pieces, a 1,024th of the file is left free for each further piece. Far less headroom was needed than I had guessed: it settles at 9 or 10 pieces,
 with 0.2% free or less. A job that is not cut up so much gives up nothing. The test's 100 epochs end with 20 pieces without this.
 
+## A budget with nothing to pay with
+
+Case: `disk/index_passes_its_allowance`. A slice always wins over bookkeeping. So with uneven sizes and `--spare 0`, or a `--disk` as tight, the pieces multiplied, and the total was over by 270 bytes a sample in the table's last row.
+
+**First try: fetch them anew.** Once the index was too long, the worker ignored discards, and emptied its disk when trainers left. That held the bound. But even with no spare the outgoing slice is side information,
+so such an epoch cost 1.8 times uncoded delivery in place of 0.65, and under `peers` senders sent it all. It was taken out.
+
+**What was built: [a repack](../crates/store/src/repack.rs).** It goes up the file, lifts up to 32 MiB of samples into memory, and writes them back end to end. That needs no free room and no link, but a crash loses the step's samples.
+So it runs only once trainers have left their slice, and before the worker says that it is ready. It begins when the index is within about 128 KiB and an epoch's cuts of its allowance, and only if the spare is under a sixteenth of the budget.
+
+**What it cost.** In such an epoch, trainers wait while the slice is rewritten, about once for each piece of the mean sample, with a sync for every 512 samples. With keys of 20 bytes that was one epoch in 16, and with keys of 60 every one.
+The link bytes are as before.
+
+**Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, and `a_disk_with_no_spare_stays_within_its_budget_and_allowance`.
+
 ## What is left
 
-A slice always wins over bookkeeping, so a budget with no room beyond the slice has nothing to pay with. With uneven sizes and `--spare 0`, or a `--disk` as tight, the total can
-still be over: by 270 bytes a sample in the table's last row. That is a known limit, and not mended. The only cure that I see is to empty the disk every few epochs,
-which gives up both the coding and the overlap to save a few hundredths of a percent of a disk of 1 MB samples.
+A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by 255 kB for 60,000 samples.
+`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. Only shorter records, or an empty disk in every epoch, would cure that. And a repack moves no sample of over 4 MiB.

@@ -63,6 +63,11 @@ impl Holdings {
         self.key_bytes.checked_div(self.len() as u64).unwrap_or(0)
     }
 
+    /// How many more pieces there are than samples.
+    pub fn cuts(&self) -> u64 {
+        self.extents.saturating_sub(self.len() as u64)
+    }
+
     pub fn mean_extents(&self) -> u64 {
         self.extents.checked_div(self.len() as u64).unwrap_or(0)
     }

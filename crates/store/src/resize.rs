@@ -86,6 +86,7 @@ impl Store {
         (self.is_writing, self.is_syncing) = (true, true);
         Some(ShrinkTask {
             moves,
+            rewrites: Vec::new(),
             to_erase: mem::take(&mut self.index.to_erase),
             data_bytes,
             index_bytes,
@@ -97,7 +98,7 @@ impl Store {
     pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<SampleId>, DiskError> {
         assert!(mem::take(&mut self.is_writing) & mem::take(&mut self.is_syncing), "no shrink was begun");
         let Shrunk {
-            task: ShrinkTask { moves, to_erase, data_bytes, index_bytes, .. },
+            task: ShrinkTask { moves, rewrites, to_erase, data_bytes, index_bytes, .. },
             outcome,
             index_file_bytes,
         } = shrunk;
@@ -111,7 +112,10 @@ impl Store {
             self.index.trim(index_file_bytes);
             return Err(self.drop_copies_from(first_unsynced, source));
         }
-        let damaged = moves.into_iter().filter_map(|done| self.finish_move(done, data_bytes)).collect();
+        let spoilt = rewrites.iter().filter(|it| it.is_damaged && self.held.has(&it.new));
+        let mut damaged = Vec::from_iter(spoilt.map(|it| it.new.sample));
+        self.remove_all(&damaged);
+        damaged.extend(moves.into_iter().filter_map(|done| self.finish_move(done, data_bytes)));
         self.space.trim(data_bytes);
         self.index.trim(index_bytes);
         Ok(damaged)
@@ -203,7 +207,7 @@ impl Store {
         moves
     }
 
-    fn plan_move(
+    pub(crate) fn plan_move(
         &mut self,
         old: Held,
         extents: Extents,

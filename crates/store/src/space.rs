@@ -104,6 +104,22 @@ impl Space {
         extents
     }
 
+    /// Takes the first `len` free bytes from `start` on. There must be so many.
+    pub fn take_lowest_from(&mut self, start: u64, mut len: u64) -> Extents {
+        let mut extents = Extents::new();
+        let first = self.len_by_offset.range(..=start).next_back().map_or(start, |(&offset, _)| offset);
+        for (&offset, &hole_len) in self.len_by_offset.range(first..) {
+            let piece = (offset + hole_len).saturating_sub(offset.max(start)).min(len);
+            extents.extend((piece > 0).then_some((offset.max(start), piece)));
+            len -= piece;
+            if len == 0 {
+                break;
+            }
+        }
+        assert!(len == 0 && self.claim_all(&extents), "the holes add up to at least `len`");
+        extents
+    }
+
     /// Takes exactly these bytes, if all of them are free.
     pub fn claim(&mut self, offset: u64, len: u64) -> bool {
         let Some((&start, &hole_len)) = self.len_by_offset.range(..=offset).next_back() else { return false };

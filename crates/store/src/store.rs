@@ -154,6 +154,11 @@ impl Store {
         self.held.mean_extents()
     }
 
+    /// Whether there is more than one cut for so many held samples.
+    pub fn has_a_cut_in(&self, samples: u64) -> bool {
+        self.held.cuts() > self.held.len() as u64 / samples
+    }
+
     pub fn is_writing(&self) -> bool {
         self.is_writing
     }

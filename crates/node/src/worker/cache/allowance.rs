@@ -2,7 +2,7 @@
 //!
 //! A disk that stays full cuts new samples into pieces, and each piece lengthens a record. No placement bounds
 //! their number, so the data file gives way by as much as the index is too long. And where pieces grow many, some of
-//! the file is left free, so that cuts heal.
+//! the file is left free, so that cuts heal. A file that the slice fills can do neither, and is repacked now and then.
 //! See journal/when-the-index-outgrows-its-allowance.md.
 
 use reshuffle_store::Store;
@@ -17,6 +17,12 @@ const BYTES_AN_INDEX: u64 = 64 << 10;
 /// For each further piece that the mean sample lies in, another [`HEADROOM_DIVISOR`]th of the file is left free.
 const HARMLESS_EXTENTS: u64 = 8;
 const HEADROOM_DIVISOR: u64 = 1024;
+/// A budget with less than this part of it beside the slice counts as filled by it.
+const LEAST_SPARE_DIVISOR: u64 = 16;
+/// With fewer than one cut in so many samples, it is not worth a repack.
+const SAMPLES_A_CUT: u64 = 4;
+/// Of what [`BYTES_AN_INDEX`] leaves. A repack costs enough to use it.
+const BYTES_BEFORE_A_REPACK: u64 = 64 << 10;
 
 /// How much more the index is expected to take, in bytes a sample.
 #[derive(Clone, Copy)]
@@ -35,6 +41,14 @@ pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
     let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples().into());
     let bytes_a_sample = BYTES_A_SAMPLE + store.mean_key_bytes().saturating_sub(KEY_BYTES) - growth as u64;
     store.index_bytes().saturating_sub(BYTES_AN_INDEX + samples * bytes_a_sample)
+}
+
+/// Whether the next epoch's cuts could take the index past its allowance, with no side information to pay for that.
+pub fn needs_repack(contents: &Contents) -> bool {
+    let Contents { store, plan, .. } = contents;
+    plan.budget_bytes().saturating_sub(plan.slice_bytes()) < plan.budget_bytes() / LEAST_SPARE_DIVISOR
+        && store.has_a_cut_in(SAMPLES_A_CUT)
+        && index_excess_bytes(contents, Growth::OfAnEpoch) > BYTES_BEFORE_A_REPACK
 }
 
 /// How much of the data file side information must leave free. A cut heals only when both its sides are free at

@@ -257,6 +257,7 @@ impl SampleCache {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.contents.plan.unpin_all();
+        self.reservation.trainers_have_left();
         self.contents.changes += 1;
     }
 
@@ -312,6 +313,10 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
+        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents)
+    }
+
+    fn has_the_slice(&self) -> bool {
         let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
         is_complete && self.store().is_all_durable() && self.checks.allow_release()
     }

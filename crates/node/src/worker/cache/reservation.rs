@@ -16,12 +16,12 @@
 use std::{io, time::Duration};
 
 use reshuffle_store::{
-    DiskError, IndexGrowth,
+    DiskError, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
 
 use super::{
-    allowance::{Growth, headroom_bytes, index_excess_bytes},
+    allowance::{Growth, headroom_bytes, index_excess_bytes, needs_repack},
     contents::Contents,
 };
 use crate::{Time, machine::ms};
@@ -50,8 +50,18 @@ pub struct Reservation {
     margin_bytes: u64,
     /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
+    repacking: Repacking,
     /// As the master's goal says.
     pub yields_room: bool,
+}
+
+/// A repack is not safe against a crash. So it comes after trainers have left their slice, and before the worker says
+/// that it is ready for the next.
+enum Repacking {
+    NotNow,
+    OnceComplete,
+    /// As the first steps of [`Phase::Shrinking`].
+    UnderWay(Repack),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,6 +86,7 @@ impl Reservation {
             index_growth: IndexGrowth::Allowed,
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
+            repacking: Repacking::NotNow,
             yields_room: false,
         }
     }
@@ -83,7 +94,31 @@ impl Reservation {
     pub fn begin_plan(&mut self, contents: &mut Contents) {
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&contents.store);
+        self.repacking = Repacking::NotNow;
         self.tell_plan(contents);
+    }
+
+    pub fn trainers_have_left(&mut self) {
+        if matches!(self.repacking, Repacking::NotNow) {
+            self.repacking = Repacking::OnceComplete;
+        }
+    }
+
+    pub fn awaits_repack(&self, contents: &Contents) -> bool {
+        match self.repacking {
+            Repacking::NotNow => false,
+            Repacking::OnceComplete => contents.plan.pinned_bytes() == 0 && needs_repack(contents),
+            Repacking::UnderWay(_) => true,
+        }
+    }
+
+    /// The coming slice is complete. Trainers may read the validation part at any time, so that stays.
+    pub fn repack_if_due(&mut self, contents: &Contents) {
+        if matches!(self.repacking, Repacking::OnceComplete) && self.awaits_repack(contents) {
+            tracing::info!("putting samples that are in many pieces together again");
+            let repack = contents.store.begin_repack(|sample| sample < contents.sizes.samples());
+            (self.repacking, self.phase) = (Repacking::UnderWay(repack), Phase::Shrinking);
+        }
     }
 
     pub fn is_shrinking(&self) -> bool {
@@ -160,6 +195,14 @@ impl Reservation {
 
     /// Absent once the file is short enough, which ends the phase.
     pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
+        if let Repacking::UnderWay(repack) = &mut self.repacking
+            && contents.plan.pinned_bytes() == 0
+            && let Some((step, dropped)) = contents.store.next_repack_step(repack)
+        {
+            contents.lose(&dropped);
+            return Some(step);
+        }
+        self.end_repack();
         let length = self.length_to_shrink_to(contents);
         if contents.store.drafts().next().is_some() {
             let mut drafts = contents.store.samples_beyond(length);
@@ -193,6 +236,7 @@ impl Reservation {
     ) -> Result<(), DiskError> {
         let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
             contents.lose(&error.lost);
+            self.end_repack();
             if is_out_of_room(&error.source) && self.index_growth == IndexGrowth::Allowed {
                 self.index_growth = IndexGrowth::Refused;
             } else {
@@ -204,6 +248,12 @@ impl Reservation {
             contents.lose_damaged(sample);
         }
         Ok(())
+    }
+
+    fn end_repack(&mut self) {
+        if matches!(self.repacking, Repacking::UnderWay(_)) {
+            self.repacking = Repacking::NotNow;
+        }
     }
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.

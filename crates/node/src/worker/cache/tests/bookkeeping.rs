@@ -14,6 +14,71 @@ fn size_of(sample: SampleId) -> u64 {
     (100.0 * 200f64.powf((f64::from(sample) / f64::from(WORKERS * SLICE_SAMPLES)).powi(2))) as u64
 }
 
+/// Trainers discard as the next slice needs their room. Returns the most that the files were over, and the repacks.
+fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
+    let size_of = |sample: SampleId| {
+        size_of((u64::from(sample) * u64::from(SLICE_SAMPLES) / u64::from(slice_samples)) as u32)
+    };
+    let bytes_of = |slice: &[SampleId]| slice.iter().map(|&sample| size_of(sample)).sum::<u64>();
+    let mut rig = Rig::with_sizes(MemoryDisk::new(), SizeProfile::of(WORKERS * slice_samples, size_of));
+    let (mut unread, mut over_bytes, mut repacks) = (Vec::new(), 0, 0);
+    let deliver = |rig: &mut Rig, sample| {
+        if rig.cache.plan().wants(sample) {
+            let bytes = vec![sample as u8; size_of(sample) as usize];
+            rig.accept_labelled(vec![(Label::of(sample, key, &bytes), bytes)], 0);
+            rig.settle();
+        }
+    };
+    for epoch in 0..epochs {
+        let mut slice = Vec::from_iter(0..WORKERS * slice_samples);
+        RandomKey::new(epoch, "slice").shuffle(&mut slice);
+        slice.truncate(slice_samples as usize);
+        let budget_bytes = bytes_of(&slice).max(bytes_of(&unread));
+        rig.follow(layout(slice.iter().map(|&sample| (sample, 0))), budget_bytes, &unread);
+        rig.wait(1);
+        rig.peak_bytes = 0;
+        for &sample in &slice {
+            while !rig.cache.plan().has_room(size_of(sample))
+                && let Some(read) = unread.pop()
+            {
+                rig.cache.discard(read, Discard::First);
+                let spent = rig.cache.contents.plan.take_newly_spent();
+                rig.cache.contents.free(spent);
+            }
+            if rig.cache.plan().has_room(size_of(sample)) {
+                deliver(&mut rig, sample);
+            }
+        }
+        rig.cache.unpin_all();
+        slice.iter().for_each(|&sample| deliver(&mut rig, sample));
+        rig.wait(1);
+        assert!(rig.cache.is_ready() && rig.cache.damaged_samples() == 0);
+        repacks += u32::from(epoch > 0 && !rig.cache.store().has_a_cut_in(8));
+        let most_bytes = budget_bytes + 128 * u64::from(slice_samples) + (256 << 10);
+        over_bytes = over_bytes.max(rig.peak_bytes.saturating_sub(most_bytes));
+        unread = slice;
+    }
+    unread.sort_unstable();
+    assert_eq!(rig.durable(), unread);
+    (over_bytes, repacks)
+}
+
+#[test]
+fn a_disk_with_no_spare_stays_within_its_budget_and_allowance() {
+    assert_eq!(with_no_spare(SLICE_SAMPLES, &KEY, 16).0, 0);
+    let (over_bytes, repacks) = with_no_spare(SLICE_SAMPLES, &KEY[..20], 24);
+    assert!(
+        over_bytes == 0 && (1..=3).contains(&repacks),
+        "{over_bytes} bytes over, after {repacks} repacks"
+    );
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance() {
+    assert_eq!(with_no_spare(6 * SLICE_SAMPLES, &KEY, 3).0, 0);
+}
+
 #[test]
 fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
     let sizes = SizeProfile::of(WORKERS * SLICE_SAMPLES, size_of);
