@@ -43,7 +43,7 @@ not ready wait for room, and nothing has moved for 0.7 s. It then lets those giv
 A sample that has been handed over is not freed until its room is wanted. With the default spare it never is, so trainers that go back, and a next
 owner that is wiped, cost the link nothing. It also comes back to the same worker once in K epochs: 8 workers moved 3.08 GB where 3.52 GB changed owner.
 
-A receipt goes out after a failed sync too. The taker never comes back to the owner for what that lost, but fetches it from a sender, so to hold the receipt back would only keep the owner's room.
+A receipt goes out after a failed sync too. The taker never comes back to the owner for what that lost, but fetches it from a sender, so to hold the receipt back would only keep the owner's room. `test_what_a_failed_sync_lost_comes_again_though_its_last_owner_got_a_receipt` shows that.
 An owner with room for both slices says that it needs no receipts, which saves the taker its syncs.
 
 ## Waiting for a peer
