@@ -12,6 +12,7 @@ import random
 import shutil
 import sys
 import warnings
+from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
@@ -73,7 +74,7 @@ class Run:
         self.has_processes = self.chance.random() < 0.15
         self.peek_rate = self.chance.choice([0, 0.03 if self.has_processes else 0.2])
         self.has_stopped = False
-        self.places = []
+        self.places, self.notes = [], []
         self._visits_left = self.chance.choice([1, 2, self.chance.randint(1, 12)])
 
     def loader(self):
@@ -137,8 +138,7 @@ def with_epoch_loader(run):
     set_epoch = run.chance.choice([loader.set_epoch, loader.dataset.set_epoch, lambda _: None])
 
     def visit(place):
-        # Before the first gradient the loader cannot know that there is an optimizer.
-        if batches and run.is_stop(place):
+        if run.is_stop(place):
             raise Stop
 
     try:
@@ -159,10 +159,171 @@ def with_epoch_loader(run):
                     optimizer.step()
                     optimizer.zero_grad()
                     visit("step")
+            if epoch == EPOCHS - 1:
+                optimizer.step()
             visit("epoch")
-        optimizer.step()
     except Stop:
         save(path, model, loader.state_dict())
+    return model
+
+
+def fetch_ahead(batches, lead):
+    held = deque()
+    for batch in batches:
+        held.append(batch)
+        if len(held) > lead:
+            yield held.popleft()
+    yield from held
+
+
+class Preloading:
+    """Holds one batch, as the CUDA prefetcher of NVIDIA's examples does."""
+
+    def __init__(self, batches):
+        self.batches = iter(batches)
+        self.held = next(self.batches, None)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        batch, self.held = self.held, next(self.batches, None)
+        if batch is None:
+            raise StopIteration
+        return batch
+
+
+WRAPPERS = {
+    "none": lambda batches: batches,
+    "one ahead": lambda batches: fetch_ahead(batches, 1),
+    "three ahead": lambda batches: fetch_ahead(batches, 3),
+    "preloading": Preloading,
+}
+
+
+def plain_steps(model, _chance):
+    optimizer = Counting(model)
+
+    def train(batch):
+        model(**batch)["loss"].backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+    return train
+
+
+def compiled_steps(model, _chance):
+    optimizer = Counting(model)
+    step = torch.compile(lambda: optimizer.step(), backend="eager")
+
+    def train(batch):
+        model(**batch)["loss"].backward()
+        step()
+        optimizer.zero_grad()
+
+    return train
+
+
+def two_optimizers(model, chance):
+    """As in a GAN. The second steps less often."""
+    other = torch.nn.Linear(1, 1)
+    train_first, optimizer = plain_steps(model, chance), torch.optim.SGD(other.parameters())
+
+    def train(batch):
+        train_first(batch)
+        if chance.random() < 0.3:
+            other(torch.ones(1)).backward()
+            optimizer.step()
+
+    return train
+
+
+def closures(model, chance):
+    """As under LBFGS, which runs a batch any number of times."""
+    optimizer = Counting(model)
+
+    def run(batch):
+        for _ in range(chance.randint(5, 9)):
+            optimizer.zero_grad()
+            model(**batch)["loss"].backward()
+
+    return lambda batch: optimizer.step(lambda: run(batch))
+
+
+def scaled_steps(model, chance):
+    """The scaler skips the step of a batch that overflows, which is then tried again with a lower scale."""
+    optimizer, scaler = Counting(model), torch.amp.GradScaler("cpu")
+
+    def train(batch):
+        for factor in [torch.inf] * chance.choice([0, 0, 4]) + [1]:
+            scaler.scale(model(**batch)["loss"] * factor).backward()
+            scaler.step(optimizer)
+            scaler.update()
+            optimizer.zero_grad()
+
+    return train
+
+
+def steps_in_backward(model, _chance):
+    optimizer = Counting(model)
+    model.steps.register_post_accumulate_grad_hook(lambda _: optimizer.step() or optimizer.zero_grad())
+    return lambda batch: model(**batch)["loss"].backward()
+
+
+def updates_by_hand(model, _chance):
+    def train(batch):
+        model(**batch)["loss"].backward()
+        model.steps.data += model.steps.grad != 0
+        optimizer.zero_grad()
+
+    optimizer = Counting(model)
+    return train
+
+
+STEPS = [
+    plain_steps,
+    compiled_steps,
+    two_optimizers,
+    closures,
+    scaled_steps,
+    steps_in_backward,
+    updates_by_hand,
+]
+
+
+def with_wrappers(run):
+    """Steps of every kind, on batches that may have been fetched ahead. Each rank has its own weights."""
+    model, loader = Model(), reshuffle.torch.EpochLoader(run.loader())
+    path, chance, epoch = run.folder / str(dist.get_rank()), run.chance, 0
+    # A program keeps its kind of step when it resumes.
+    steps, wrapper = random.Random(run.folder.name).choice(STEPS), chance.choice(list(WRAPPERS))
+    train, wrap, spans_epochs = steps(model, chance), WRAPPERS[wrapper], chance.random() < 0.3
+    run.notes += [steps.__name__, wrapper, spans_epochs, run._visits_left]
+    run.stops_at("batch", "step", "epoch")
+    if path.exists():
+        saved = torch.load(path)
+        model.load_state_dict(saved["model"])
+        loader.load_state_dict(saved["data"])
+        epoch = chance.choice([saved["epoch"] if saved["counts"] else loader.next_epoch, loader.next_epoch])
+
+    def visit(place):
+        if run.is_stop(place):
+            state = {"model": model.state_dict(), "data": loader.state_dict(), "epoch": epoch}
+            torch.save(state | {"counts": place == "epoch" and not spans_epochs}, path)
+            raise Stop
+
+    with suppress(Stop):
+        while epoch < EPOCHS:
+            passes = range(EPOCHS - epoch if spans_epochs else 1)
+            for batch in wrap((batch for _ in passes for batch in loader) if spans_epochs else loader):
+                visit("batch")
+                train(batch)
+                with torch.no_grad():
+                    model(**batch)  # an evaluation
+                visit("step")
+            epoch += len(passes)
+            visit("epoch")
+    dist.all_reduce(model.steps.data)
     return model
 
 
@@ -358,7 +519,7 @@ def check(train, folder, socket, seed):
     padding = -SAMPLES % dist.get_world_size()
     for epoch, steps in enumerate(model.steps.detach().view(EPOCHS, SAMPLES)):
         missed, repeated = int((steps == 0).sum()), int((steps - 1).relu().sum())
-        story = [(run.batch_size, run.accumulation, run.places, run.peek_rate) for run in runs]
+        story = [(run.batch_size, run.accumulation, run.places, run.peek_rate, *run.notes) for run in runs]
         assert not missed, f"seed {seed}, epoch {epoch}: {missed} missed in {story}"
         assert repeated <= padding, f"seed {seed}, epoch {epoch}: {repeated} repeated in {story}"
 

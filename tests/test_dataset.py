@@ -3,7 +3,9 @@
 import copy
 import itertools
 import tracemalloc
+import warnings
 from collections import Counter
+from pathlib import Path
 
 import pytest
 import torch.distributed as dist
@@ -220,6 +222,25 @@ def expect_equal_steps(rank, socket):
 def test_the_process_group_tells_which_ranks_share_a_worker(up, tmp_path):
     cluster = up(2)
     run_group(tmp_path, expect_equal_steps, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+
+
+def record_samples(rank, socket):
+    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        dataset.set_epoch(0)
+    Path(socket).with_name(f"rank{rank}").write_text("".join(f"{key}\n" for key, _ in dataset))
+
+
+def test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each(up, corpus, tmp_path):
+    """The case trainers/unequal_ranks_repeat_many_samples."""
+    cluster = up(2)
+    sockets = [cluster.socket(name) for name in ("w0", "w1", "w1")]
+    run_group(tmp_path, record_samples, sockets)
+    records = (Path(socket).with_name(f"rank{rank}").read_text() for rank, socket in enumerate(sockets))
+    keys = "".join(records).splitlines()
+    assert set(keys) == set(corpus)
+    assert len(keys) <= len(corpus) + len(sockets)
 
 
 def read_as_one_of_two(rank, rendezvous, dataset):

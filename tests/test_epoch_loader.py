@@ -5,6 +5,7 @@ Another batch size stands in for another number of machines: both change how man
 
 import json
 import pickle
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import islice, pairwise, product
 from pathlib import Path
@@ -14,7 +15,9 @@ import torch
 from torch.utils.data import DataLoader, Subset
 
 import reshuffle
+from cluster import in_parallel
 from reshuffle.torch import Dataset, EpochLoader
+from stop_and_resume import WRAPPERS, fetch_ahead
 from test_dataset import run_group
 
 EPOCHS = 2
@@ -228,7 +231,7 @@ def rest_after(state, open_dataset):
 @pytest.mark.parametrize("steps", [False, True])
 @pytest.mark.parametrize("processes", [{}, {"num_workers": 1, "persistent_workers": True}], ids=str)
 def test_a_peek_moves_neither_the_pass_nor_the_position(open_dataset, order, steps, processes):
-    loader, step = EpochLoader(DataLoader(open_dataset(), 20, **processes)), stepper()
+    loader, step = EpochLoader(DataLoader(open_dataset(), 20, **processes)), steps and stepper()
     trained, saved = [], []
     for batch in loader:
         trained += numbers_in([batch])
@@ -273,7 +276,7 @@ def test_short_passes_over_the_same_batches_raise_but_one_may_precede_training(o
     short_passes(1)
     dataset.set_epoch(1)
     with pytest.raises(reshuffle.EpochRepeated):
-        short_passes(3 if steps else 5)
+        short_passes(3)
 
 
 def test_a_new_loader_may_begin_epoch_0_again_only_for_a_new_optimizer(open_dataset):
@@ -638,9 +641,9 @@ def log_the_next_epoch_on_some_ranks(rank, socket):
     dataset = Dataset(socket, tail="pad", transform=lambda key, _: key)
     for readers, asks_length in product(([0], [1], [0, 1]), (False, True)):
         loader = after_batches_that_took_no_step(dataset)
-        state, length = loader.state_dict(), 1 if readers == [0, 1] else 1 + len(loader)
+        state, length = loader.state_dict(), 1 + len(loader)
         if rank in readers:
-            assert loader.next_epoch == 0
+            assert loader.next_epoch == 1
         assert loader.state_dict() == state
         assert not asks_length or loader.next_pass_length() == length
         assert sum(1 for _ in loader) == length
@@ -737,3 +740,231 @@ def test_a_datasets_short_rest_outlasts_a_peek_but_not_training(open_dataset, or
     assert numbers_in(batch for batch in loader if not step()) == order[consumed:101]
     dataset.set_epoch(0)
     assert numbers_in(loader) == order[:101]
+
+
+class Loop:
+    """A model and its optimizer. `stepped_on` has the samples that have reached the weights."""
+
+    def __init__(self):
+        self.model, self.stepped_on = Model(), []
+        self.optimizer = torch.optim.SGD(self.model.parameters())
+
+    def backward(self, *batches):
+        self.model(torch.cat([batch["x"] for batch in batches]))["loss"].backward()
+
+    def step(self):
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+        self.stepped_on = list(self.model.trained_on)
+
+    def train(self, *batches):
+        self.backward(*batches)
+        self.step()
+
+
+def samples_before(loader):
+    """How many of all epochs' samples a state of the loader leaves behind, on one rank."""
+    state = loader.state_dict()
+    return 101 * (state["epoch"] + state["is_over"]) + json.loads(state["dataset"]).get("start", 0)
+
+
+@pytest.mark.parametrize("spans_epochs", [False, True])
+@pytest.mark.parametrize("accumulation", [1, 3])
+@pytest.mark.parametrize("wrap", WRAPPERS.values(), ids=WRAPPERS)
+def test_every_position_is_exact_under_a_wrapper_that_fetches_ahead(
+    open_dataset, wrap, accumulation, spans_epochs
+):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    passes = [(batch for _ in range(EPOCHS) for batch in loader)] if spans_epochs else [loader] * EPOCHS
+    for number, batch in enumerate((batch for batches in passes for batch in wrap(batches)), 1):
+        assert samples_before(loader) == len(loop.stepped_on)
+        loop.backward(batch)
+        if number % accumulation == 0:
+            loop.step()
+        assert samples_before(loader) == len(loop.stepped_on)
+
+
+def test_a_batch_that_is_fetched_between_a_backward_pass_and_its_step_is_not_counted(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    batch = next(batches := iter(loader))
+    while batch:
+        loop.backward(batch)
+        batch = next(batches, None)
+        loop.step()
+        assert samples_before(loader) == len(loop.stepped_on)
+
+
+def test_a_step_before_the_backward_pass_is_not_on_the_batch_in_hand(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for number, batch in enumerate(loader):
+        if number:
+            loop.step()
+        loop.backward(batch)
+        assert samples_before(loader) == len(loop.stepped_on)
+
+
+@pytest.mark.parametrize("steps_on_each", [False, True])
+def test_batches_may_be_fetched_in_groups(open_dataset, steps_on_each):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        batches = iter(loader)
+        while group := list(islice(batches, 4)):
+            for batch in group:
+                loop.backward(batch)
+                if steps_on_each or batch is group[-1]:
+                    loop.step()
+                if len(loop.stepped_on) > 32 or not steps_on_each:
+                    assert samples_before(loader) == len(loop.stepped_on), epoch
+
+
+def test_a_loop_that_passes_over_its_first_batch_still_ends_its_epoch(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        for batch in islice(loader, 1, None):
+            loop.train(batch)
+        assert samples_before(loader) == 101 * (epoch + 1)
+
+
+def test_a_position_counts_a_first_batch_that_the_loop_passed_over(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in islice(loader, 1, 5):
+        loop.train(batch)
+    assert samples_before(loader) == 40
+
+
+def test_a_first_step_of_two_backward_passes_leaves_out_a_batch_fetched_ahead(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    batch = next(_batches := fetch_ahead(loader, 1))
+    loop.backward(batch)
+    loop.train(batch)
+    assert samples_before(loader) == 8
+
+
+def test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead(open_dataset):
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    list(islice(fetch_ahead(loader, 1), 5))
+    assert samples_before(loader) == 40
+
+
+def fetch_on_a_thread(loader, lead):
+    batches = fetch_ahead(loader, lead)
+    with ThreadPoolExecutor(1) as thread:
+        while batch := thread.submit(next, batches, None).result():
+            yield batch
+
+
+@pytest.mark.parametrize("lead", [0, 2])
+def test_a_state_is_refused_while_a_thread_is_ahead_of_the_loop(open_dataset, lead):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in fetch_on_a_thread(loader, lead):
+        loop.train(batch)
+        if lead and len(loop.stepped_on) < 101:
+            with pytest.raises(reshuffle.Error, match=r"dataset\.state_dict\(consumed=N\)"):
+                loader.state_dict()
+        else:
+            assert samples_before(loader) == len(loop.stepped_on)
+    assert samples_before(loader) == 101
+
+
+def test_a_state_may_be_saved_on_a_thread(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in fetch_ahead(loader, 1):
+        loop.train(batch)
+        assert in_parallel(samples_before, [loader]) == [len(loop.stepped_on)]
+
+
+def test_an_evaluation_on_the_epoch_is_not_trained_on_after_a_resume(open_dataset, order):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in loader:
+        loop.train(batch)
+    loader.set_epoch(0)
+    assert numbers_in(loader) == order[:101]
+    assert rest_after(loader.state_dict(), open_dataset) == order[101:]
+
+
+def test_lbfgs_may_run_each_batch_many_times(open_dataset):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    optimizer = torch.optim.LBFGS(model.parameters(), max_iter=5)
+
+    def closure():
+        optimizer.zero_grad()
+        (loss := (model(**batch)["loss"] - len(model.trained_on) % 7).abs()).backward()
+        return loss
+
+    for number, batch in enumerate(fetch_ahead(loader, 2), 1):  # noqa: B007
+        optimizer.step(closure)
+        assert samples_before(loader) == min(8 * number, 101)
+
+
+def test_a_batch_whose_step_the_scaler_skips_waits_for_the_next_step(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    scaler, positions = torch.amp.GradScaler("cpu"), []
+    for factor, batch in zip([torch.inf, torch.inf, 1, torch.inf, 1], fetch_ahead(loader, 1), strict=False):
+        scaler.scale(loop.model(**batch)["loss"] * factor).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+        loop.optimizer.zero_grad()
+        positions.append(samples_before(loader))
+    assert positions == [0, 0, 24, 24, 40]
+
+
+def train_sharded(_rank, socket):
+    from torch.distributed.checkpoint.state_dict import get_state_dict
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+
+    dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.ones(4))
+    for is_by_hand in False, True:
+        model = fully_shard(torch.nn.Linear(4, 4), mesh=init_device_mesh("cpu", (2,)))
+        loader, optimizer = EpochLoader(DataLoader(dataset, 4)), torch.optim.SGD(model.parameters())
+        for number, batch in enumerate(islice(fetch_ahead(loader, 1), 5)):
+            get_state_dict(model, optimizer)  # which takes an empty step
+            assert samples_before(loader) == 4 * number
+            model(batch).sum().backward()
+            if is_by_hand:
+                with torch.no_grad():
+                    model.weight -= model.weight.grad
+            else:
+                optimizer.step()
+            optimizer.zero_grad()
+            assert samples_before(loader) == 4 * number + 4
+        torch.distributed.barrier()
+
+
+def test_a_position_follows_sharded_weights(up, tmp_path):
+    run_group(tmp_path, train_sharded, [up(1).socket("w0")] * 2)
+
+
+@pytest.mark.parametrize("names_the_epoch", [False, True])
+@pytest.mark.parametrize("peeks", [0, 1, 3])
+def test_batches_that_took_no_step_lead_the_next_epoch_in_any_loop(
+    open_dataset, order, names_the_epoch, peeks
+):
+    loader = after_batches_that_took_no_step(open_dataset())
+    list(islice(loader, peeks))
+    assert loader.next_epoch == 1
+    if names_the_epoch:
+        loader.set_epoch(1)
+    assert numbers_in(loader) == order[100:]
+    assert loader.next_epoch == 2
+
+
+def test_a_step_after_the_last_epoch_gets_the_batches_that_waited_for_it(open_dataset, order):
+    loader = after_batches_that_took_no_step(open_dataset())
+    assert [number for _ in range(loader.next_epoch, 1) for number in numbers_in(loader)] == order[100:101]
+
+
+def test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    for _ in islice(loader, 3):
+        pass
+    assert numbers_in(loader) == order[88:101]
+
+
+def test_a_loop_that_calls_next_may_pass_over_all_that_a_resume_left(open_dataset, order):
+    loader, read = resumed_after(11, open_dataset), []
+    for _ in range(EPOCHS):
+        batches = iter(loader)
+        while batch := next(batches, None):
+            read += batch["x"].tolist()
+    assert read == order[88:]

@@ -225,22 +225,25 @@ def test_a_batch_sampler_that_runs_out_after_a_shuffled_half_raises_in_the_first
     assert_one_pass(read(DataLoader(dataset, batch_sampler=SizedBatches(shuffled(SAMPLES)), **processes)), {})
 
 
-def test_a_shuffled_share_of_hidden_origin_raises_at_the_next_epoch(up, large_corpus):
+def test_a_shuffled_share_of_hidden_origin_raises_at_its_end_or_the_next_epoch(up, large_corpus):
     cluster = up(2, corpus=large_corpus)
     dataset, _ = in_parallel(lambda worker: open_dataset(cluster, worker), cluster.workers)
     order = shuffled(len(dataset))
     loaders = [hide(dataset, order[::2], **more) for hide in HIDING_PLACES.values() for more in ({}, FORK)]
-    for loader in *loaders, ([dataset[index]] for index in order[::2]):
-        read(loader)
+    for loader in loaders:
         with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
-            dataset.set_epoch(0)
+            read(loader)
         dataset.set_epoch(0)
+    read([dataset[index]] for index in order[::2])
+    with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
+        dataset.set_epoch(0)
+    dataset.set_epoch(0)
 
     # Stopping early is allowed anywhere else, and just there if it leaves no gaps or the sampler is known.
     half = len(dataset) // 2 // BATCH
     hidden = [hide(dataset, order) for hide in HIDING_PLACES.values()]
     for loader, batches in (
-        *itertools.product(hidden, (8, half - 1, half + 1)),
+        *itertools.product(hidden, (8, half - 1, half, half + 1)),
         (DataLoader(dataset, batch_sampler=Batches(range(len(dataset)))), half),
         (DataLoader(dataset, batch_sampler=SizedBatches(order)), half),
         (DataLoader(dataset, BATCH, shuffle=True), half),
@@ -625,7 +628,8 @@ def divide_or_stop_half_way(rank, socket):
     for processes in ({}, FORK):
         for share in shuffled(length)[rank::2], range(rank * half, (rank + 1) * half):
             with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
-                read_and_go_on(share, processes)
+                read(DataLoader(IterableWrapper(dataset, share), BATCH, **processes))
+            dataset.set_epoch(next(epochs))
         for order in range(length), shuffled(length):
             read_and_go_on(order[:half], processes)
         # Loader processes read up to four batches ahead.
@@ -646,10 +650,13 @@ def divide_with_a_seed_for_each_rank(rank, socket):
         for hide in HIDING_PLACES.values()
         for processes in ("inline", "fork", "fork-persistent")
     ]
-    for epoch, loader in enumerate([*loaders, ([dataset[index]] for index in share)], 1):
-        read(loader)
+    for epoch, loader in enumerate(loaders, 1):
         with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
-            dataset.set_epoch(epoch)
+            read(loader)
+        dataset.set_epoch(epoch)
+    read([dataset[index]] for index in share)
+    with pytest.raises(reshuffle.DividedTwice, match="read only 1 in 2"):
+        dataset.set_epoch(epoch + 1)
 
 
 def test_a_division_raises_though_each_rank_shuffles_by_its_own_seed(up, large_corpus, tmp_path):
@@ -718,8 +725,61 @@ def test_short_passes_may_precede_training_unless_two_take_steps(large_dataset, 
         read(loader, 20)
 
 
+@pytest.mark.parametrize("processes", [{}, {"persistent_workers": True}], ids=["fork", "fork-persistent"])
+def test_a_second_pass_raises_though_processes_read_the_whole_epoch_ahead(dataset, processes):
+    """The case trainers/blind_second_pass_of_a_short_epoch."""
+    loader = DataLoader(dataset, 13, num_workers=4, **processes)
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        assert_one_pass(read(loader), {})
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(loader)
+
+
+def test_a_loader_that_only_holds_the_dataset_may_be_read_again(dataset):
+    class Holding(list):
+        held = None
+
+    other = Holding([["key"]] * SAMPLES)
+    other.held = dataset
+    read(DataLoader(dataset, BATCH))
+    for _ in range(4):
+        read(DataLoader(other, BATCH, **FORK))
+
+
+def stop_a_loop_half_way(rank, socket):
+    dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    for index in random.Random(rank).sample(range(len(dataset)), len(dataset))[: len(dataset) // 2]:
+        dataset[index]
+    with suppress(reshuffle.DividedTwice):
+        dataset.set_epoch(1)
+        Path(socket).with_name("went_on").touch()
+
+
+def test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way(up, large_corpus, tmp_path):
+    socket = up(1, corpus=large_corpus).socket("w0")
+    run_group(tmp_path, stop_a_loop_half_way, [socket] * 2)
+    assert Path(socket).with_name("went_on").exists()
+
+
+def test_a_division_with_no_loader_raises_in_a_jobs_only_epoch(up):
+    socket = up(1).socket("w0")
+
+    def is_refused(rank):
+        dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S, local=(rank, 2))
+        dataset.set_epoch(0)
+        try:
+            read([dataset[index]] for index in shuffled(len(dataset))[rank::2])
+        except reshuffle.DividedTwice:
+            return True
+        return False
+
+    assert any(in_parallel(is_refused, range(2)))
+
+
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):
-    """So nothing in a dataset can let a peek and a pass through, and yet refuse two passes."""
+    """So only the trainer's process can let a peek and a pass through, and yet refuse two passes."""
     counted = Counted(dataset)
     batches = iter(DataLoader(counted, 32, **FORK))
     wait_until(lambda: counted.reads.value == SAMPLES, "all is read, with no batch taken")

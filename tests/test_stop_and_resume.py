@@ -9,7 +9,9 @@ from cluster import PATIENCE_S, torchrun, write_corpus
 from stop_and_resume import SAMPLES
 
 
-@pytest.mark.parametrize("framework", ["dataset", "epoch_loader", "accelerate", "lightning", "transformers"])
+@pytest.mark.parametrize(
+    "framework", ["dataset", "epoch_loader", "wrappers", "accelerate", "lightning", "transformers"]
+)
 def test_each_sample_reaches_the_weights_once_an_epoch(up, tmp_path, pytestconfig, framework):
     write_corpus(tmp_path / "numbers", SAMPLES, 100)
     cluster, seeds = up(2, corpus=tmp_path / "numbers"), pytestconfig.getoption("resume_seeds")

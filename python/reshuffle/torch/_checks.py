@@ -1,28 +1,41 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
+import os
 import weakref
 import zlib
 from collections.abc import Collection, Sequence
+from dataclasses import dataclass, replace
 from functools import partial
+from types import FrameType
 from typing import Any, NamedTuple
 
 from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
+from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
 from reshuffle.torch._loader import (
     Fetch,
     FetchFinder,
     Loader,
-    call_at_end,
     current_divider,
     current_framework,
+    current_iterator,
     current_loader,
+    parts_of,
+    watch,
 )
-from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
+from reshuffle.torch._passes import (
+    IDLE_PASSES,
+    LOWEST_INDICES,
+    PEEK_BATCHES,
+    DirectPass,
+    LoaderPass,
+    is_repeat,
+)
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
-from reshuffle.torch._steps import step_watch
+from reshuffle.torch._steps import see_work, step_watch
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -45,7 +58,7 @@ class Share(NamedTuple):
     length: int
     generation: int
     is_scattered: int
-    is_iterable: int
+    is_watched: int
     """Whether it is known if it ran out."""
     order: int
     """A digest of its first indices."""
@@ -60,6 +73,31 @@ class Split(NamedTuple):
     head: int
     rest: int
     epoch: int
+
+
+@dataclass
+class Turn:
+    """What the trainer's process knows of the passes since `set_epoch`, or since a state was loaded."""
+
+    generation: int
+    epoch: int
+    length: int
+    rank_counts: Collection[int]
+    group: Any
+    has_other_ranks: bool
+    is_read_through: bool = False
+    """Whether a pass over most of the samples has run out."""
+    idle_passes: int = 0
+    """How many passes in a row have gone beyond a peek, with no backward pass and no step in between."""
+    work: object = None
+
+
+class Watched(NamedTuple):
+    """A loader's iterator, of which the trainer's process sees what is taken."""
+
+    framework: Framework
+    batch_size: Shared[Count]
+    """0 until it has read the dataset. It may only hold it."""
 
 
 class ReadChecks:
@@ -80,12 +118,33 @@ class ReadChecks:
         # The dataset's length when a wrapper was last seen to have the same.
         self._fitted_length: Shared[tuple[int]] = Shared((0,))
         self._split = Shared(Split(0, 0, 0))
+        self._generation: Shared[tuple[int]] = Shared((0,))
         self._spawned_by: Loader | None = None
         self._forget_passes()
 
     def follow_steps(self) -> None:
         """Call it in the process that trains, which may not be the one that made the dataset."""
         self._steps = step_watch().shared_count
+
+    def start(self, turn: Turn) -> None:
+        self._turn = turn
+        self._generation.set((turn.generation,))
+
+    def watch(self, iterator: Any) -> None:
+        """Follows what the trainer takes from an iterator. An `EpochLoader` does so itself."""
+        if iterator is None or get_worker_info() or iterator in self._watched:
+            return
+        if (framework := current_framework()) != EPOCH_LOADER:
+            watched = self._watched[iterator] = Watched(framework, Shared(Count(0, 0)))
+            watch(iterator, partial(self._check_batch, watched), partial(self._check_end, watched))
+
+    def check_finished_epoch(self) -> Suspicion | None:
+        """Judges an epoch once, so that a caller who catches the error can go on."""
+        turn = self._current_turn()
+        try:
+            return turn and self._judge_share(turn)
+        finally:
+            self._share.set(NO_SHARE)
 
     def current_fetch(self) -> Fetch | None:
         return self._finder.current_fetch()
@@ -131,12 +190,12 @@ class ReadChecks:
         if fetch and isinstance(current, LoaderPass):
             is_in_order = not current.is_shuffled and (current.loader.takes_turns or current.processes == 1)
             self._shuffled_batch_size.set(Count(0 if is_in_order else current.batch_size, generation))
+            if shared := current.loader.shared_batch_size:
+                shared.set(Count(current.batch_size, generation))
             _check_coverage(current)
             if is_new:
                 self._check_split(current.loader, epoch)
                 self._check_wrapper_length(fetch.fetcher.dataset, length)
-                if current.loader.is_iterable:
-                    call_at_end(fetch.fetcher, self, partial(self._has_run_out.set, Count(1, generation)))
             # An EpochLoader sees what the trainer takes, and so judges repeats itself.
             if current.loader.framework == EPOCH_LOADER:
                 return
@@ -146,30 +205,6 @@ class ReadChecks:
     def has_been_read(self, generation: int, *, has_stepped: bool) -> bool:
         """Whether there has been more than a peek. In a short epoch only an optimizer's step can tell."""
         return (self._samples_read if has_stepped else self._is_past_peeking).get().at(generation) > 0
-
-    def check_finished_epoch(
-        self, rank_counts: Collection[int], generation: int, *, can_ask_ranks: bool
-    ) -> Suspicion | None:
-        """Whether all that was read of an epoch is what a division among so many ranks leaves to one.
-
-        This is for reads whose source is hidden. They differ from a pass that stops early only in what the
-        other ranks read. If those cannot be asked, raises on reads that leave gaps. Judges an epoch once,
-        so that a caller who catches the error can go on.
-        """
-        share = self._share.get()
-        self._share.set(NO_SHARE)
-        if share.generation != generation or self._samples_read.get().at(generation) > share.samples:
-            return None
-        for ranks in sorted(rank_counts):
-            if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
-                if can_ask_ranks:
-                    has_stopped = share.is_iterable and not self._has_run_out.get().at(generation)
-                    order = share.order if share.is_scattered and not has_stopped else None
-                    lowest = [it - 1 for it in self._share_lowest.get() if it]
-                    return Suspicion(ranks, lowest, order, generation)
-                if share.is_scattered:
-                    raise only_a_share(ranks)
-        return None
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""
@@ -184,8 +219,9 @@ class ReadChecks:
 
     def __getstate__(self) -> dict[str, Any]:
         """Describes the loader now, since a process that it spawns will not have it on the stack."""
+        self.watch(current_iterator())
         shared = {name: value for name, value in vars(self).items() if isinstance(value, Shared)}
-        return shared | {"_spawned_by": current_loader()}
+        return shared | {"_spawned_by": self._describe_loader()}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -193,6 +229,8 @@ class ReadChecks:
 
     def _forget_passes(self) -> None:
         self._finder = FetchFinder()
+        self._turn: Turn | None = None
+        self._watched: weakref.WeakKeyDictionary[object, Watched] = weakref.WeakKeyDictionary()
         self._places: weakref.WeakKeyDictionary[object, object] = weakref.WeakKeyDictionary()
         self._loaders: weakref.WeakKeyDictionary[object, Loader | None] = weakref.WeakKeyDictionary()
         self._passes: weakref.WeakKeyDictionary[object, DirectPass | LoaderPass] = weakref.WeakKeyDictionary()
@@ -201,8 +239,14 @@ class ReadChecks:
         if fetch is None:
             return None
         if fetch.fetcher not in self._loaders:
-            self._loaders[fetch.fetcher] = current_loader(fetch.frame) or self._spawned_by
+            self.watch(current_iterator(fetch.frame))
+            self._loaders[fetch.fetcher] = self._describe_loader(fetch.frame) or self._spawned_by
         return self._loaders[fetch.fetcher]
+
+    def _describe_loader(self, top: FrameType | None = None) -> Loader | None:
+        loader = current_loader(top)
+        watched = self._watched.get(current_iterator(top)) if loader else None
+        return replace(loader, shared_batch_size=watched.batch_size) if loader and watched else loader
 
     def _pass(self, fetch: Fetch | None, length: int, generation: int) -> DirectPass | LoaderPass:
         """The pass that the caller's read belongs to."""
@@ -223,16 +267,69 @@ class ReadChecks:
             self._passes[reader] = current
         return current
 
+    def _current_turn(self) -> Turn | None:
+        """A loader's process may have begun another, by loading a state."""
+        (generation,) = self._generation.get()
+        if self._turn and self._turn.generation != generation:
+            self._turn = replace(self._turn, generation=generation, is_read_through=False, idle_passes=0)
+        return self._turn
+
+    def _check_batch(self, watched: Watched, batches: int) -> None:
+        """Raises on a repeat that shows only in the trainer's process, once a pass is more than a peek."""
+        turn = self._current_turn() if batches == PEEK_BATCHES + 1 else None
+        if not (turn and watched.batch_size.get().at(turn.generation)):
+            return
+        work = see_work()[:2]
+        turn.idle_passes, turn.work = (turn.idle_passes if work == turn.work else 0) + 1, work
+        if turn.is_read_through or turn.idle_passes > IDLE_PASSES:
+            raise epoch_repeated(turn.epoch, watched.framework.to_set_epoch)
+
+    def _check_end(self, watched: Watched, batches: int) -> None:
+        """Raises if a pass has run out with one rank's share. A job's last epoch has no later chance."""
+        turn = self._current_turn()
+        if not (turn and (batch_size := watched.batch_size.get().at(turn.generation))):
+            return
+        self._has_run_out.set(Count(1, turn.generation))
+        has_read_half = self._samples_read.get().at(turn.generation) >= turn.length // 2
+        if has_read_half and batches > PEEK_BATCHES and 2 * (batches - 1) * batch_size > turn.length:
+            turn.is_read_through = True
+        if (suspicion := self._judge_share(turn)) and suspicion.is_confirmed(turn.group, waits=True):
+            self._share.set(NO_SHARE)
+            raise only_a_share(suspicion.ranks)
+
+    def _judge_share(self, turn: Turn) -> Suspicion | None:
+        """Whether all that was read of an epoch is what a division among so many ranks leaves to one.
+
+        This is for reads whose source is hidden. They differ from a pass that stops early only in what the
+        other ranks read, so it tells them. If those cannot be asked, raises on reads that leave gaps.
+        """
+        share, generation = self._share.get(), turn.generation
+        if share.generation != generation or self._samples_read.get().at(generation) > share.samples:
+            return None
+        has_stopped = share.is_watched and not self._has_run_out.get().at(generation)
+        is_odd = share.is_scattered and not has_stopped
+        for ranks in sorted(turn.rank_counts):
+            if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
+                if turn.has_other_ranks and has_process_group():
+                    lowest = [it - 1 for it in self._share_lowest.get() if it]
+                    suspicion = Suspicion(ranks, lowest, share.order if is_odd else None, generation)
+                    suspicion.publish()
+                    return suspicion
+                if is_odd:
+                    self._share.set(NO_SHARE)
+                    raise only_a_share(ranks)
+        return None
+
     def _record_share(self, current: DirectPass | LoaderPass) -> None:
         samples, margin = current.samples_of_all_processes, current.batch_size * current.processes
         if samples > current.length / 2 + margin or not current.may_be_a_share():
             return
         longest, generation = self._share.get(), current.generation
         if longest.generation != generation or longest.samples < samples:
-            is_iterable = isinstance(current, LoaderPass) and current.loader.is_iterable
+            is_watched = isinstance(current, LoaderPass) and current.loader.shared_batch_size is not None
             order = zlib.crc32(repr(current.first_indices).encode())
             self._share.set(
-                Share(samples, margin, current.length, generation, current.is_scattered(), is_iterable, order)
+                Share(samples, margin, current.length, generation, current.is_scattered(), is_watched, order)
             )
             lowest = [index + 1 for index in current.lowest_indices]
             self._share_lowest.set((*lowest, *[0] * (LOWEST_INDICES - len(lowest))))
@@ -301,6 +398,18 @@ class ReadChecks:
         self._samples_read.set(Count(earlier_samples + samples, generation))
 
 
+def _watch_forking_loader() -> None:
+    """A loader that forks makes no call to its dataset in the trainer's process."""
+    iterator = current_iterator()
+    if iterator is not None and not getattr(iterator, "_workers", None):
+        for part in parts_of(iterator._dataset):
+            if type(part) is ReadChecks:
+                part.watch(iterator)
+
+
+os.register_at_fork(before=_watch_forking_loader)
+
+
 def epoch_repeated(epoch: int, fix: str) -> EpochRepeated:
     return EpochRepeated(
         f"epoch {epoch} is being read again with no new set_epoch(), so this rank would train on the "
@@ -320,7 +429,7 @@ def _check_coverage(current: LoaderPass) -> None:
 
 def only_a_share(ranks: int) -> DividedTwice:
     problem = f"the last epoch read only 1 in {ranks} of this rank's samples"
-    hint = "If the pass only stopped early, shuffle alike on all ranks, or give its sampler a __len__."
+    hint = "If the pass is meant to end early, shuffle alike on all ranks, or stop it in the training loop."
     return DividedTwice(f"{_divided_twice(problem, current_framework())} {hint}")
 
 

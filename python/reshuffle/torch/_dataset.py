@@ -13,15 +13,14 @@ import torch.utils.data
 
 from reshuffle import Error, Slice
 from reshuffle.torch import _state
-from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
-from reshuffle.torch._checks import ReadChecks, only_a_share
+from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
-from reshuffle.torch._shares import Suspicion, holds_on_all_ranks
 from reshuffle.torch._state import Division
 from reshuffle.torch._steps import count_steps
 
@@ -131,7 +130,7 @@ class Dataset(WorkerDataset[T]):
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        suspicion = self._judge_finished_epoch()
+        suspicion = self._checks.check_finished_epoch() if self._checks else None
         if members is None and self._elastic:
             members = ranks.by_worker
         if members is not None:
@@ -301,12 +300,6 @@ class Dataset(WorkerDataset[T]):
         division, length = self._division(part), len(self._positions(part))
         return lambda consumed: _state.saved(division, start, consumed, length)
 
-    def _holds_on_all_ranks(self, holds: bool) -> bool:
-        """Every rank must call it."""
-        return (
-            holds_on_all_ranks(holds, self._group) if self._ranks.by_worker and has_process_group() else holds
-        )
-
     def _follow_accelerate(self, count: int) -> None:
         """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
         before, self._accelerate_count = self._accelerate_count, count
@@ -315,17 +308,6 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(count if asked is None else asked, None)
         elif asked is None and count != before:
             self._set_epoch(self.part.epoch + 1, None)
-
-    def _judge_finished_epoch(self) -> Suspicion | None:
-        if not (self._checks and self._slice):
-            return None
-        ranks = self._ranks
-        counts = ranks.total(len(self._slice.members)), ranks.local_ranks
-        can_ask = bool(ranks.by_worker) and has_process_group()
-        suspicion = self._checks.check_finished_epoch(counts, self._generation, can_ask_ranks=can_ask)
-        if suspicion:
-            suspicion.publish()
-        return suspicion
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
         """The state that was loaded for this epoch. It holds until more than a peek has been read."""
@@ -339,6 +321,11 @@ class Dataset(WorkerDataset[T]):
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
+        if self._checks:
+            ranks, length = self._ranks, len(self._positions(part)) - start
+            counts = ranks.total(len(part.members)), ranks.local_ranks
+            turn = Turn(self._generation, part.epoch, length, counts, self._group, bool(ranks.by_worker))
+            self._checks.start(turn)
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 

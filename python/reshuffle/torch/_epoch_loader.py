@@ -15,9 +15,10 @@ from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._frameworks import EPOCH_LOADER
+from reshuffle.torch._loader import Consumer, current_consumer
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
-from reshuffle.torch._steps import count_steps, last_optimizer
+from reshuffle.torch._steps import last_optimizer
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
 _trained_on_first_epoch: Any = WeakIdKeyDictionary()
@@ -43,22 +44,21 @@ class EpochLoader:
         self._job = self.dataset._await_job().id
         whole, short = divmod(self.dataset._whole_length(), self.batch_size)
         self._length = (whole + bool(short and not loader.drop_last)) * self._machines
-        self._readers = Readers(count_steps)
+        self._readers = Readers()
         self._is_led = False
         self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, None)
         # Where a new iterator starts, and the position for as long as none has been trained on.
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
         self._loaded: Position | None = None
-        # The epoch in which a resumed loop believes itself, unless it has asked for one or named one.
+        # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
-        self._has_told_epoch = False
 
     @property
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
-        self._has_told_epoch = True
-        return self._next_epoch()
+        epoch = self._next_epoch()
+        return max(epoch, self._loop_epoch)
 
     @next_epoch.setter
     def next_epoch(self, epoch: int) -> None:
@@ -75,8 +75,11 @@ class EpochLoader:
         saved batch.
         """
         self.dataset._take_asked_epoch()
-        self._earlier_optimizer, self._loop_epoch = None, 0
+        self._earlier_optimizer = None
         self._move_past_finished()
+        if epoch == self._loop_epoch and (self._start.epoch < epoch or self._has_only_peeked_beyond()):
+            return
+        self._loop_epoch = 0
         if epoch == self._start.epoch:
             if self._pass and self._readers.has_begun(self._pass):
                 self._move_to(self._start)
@@ -89,20 +92,20 @@ class EpochLoader:
 
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
-        length, epoch = len(self._open().turns), self._start.epoch
-        if self._is_loop_beyond(epoch, self._has_told_epoch):
-            length += (self._loop_epoch - epoch) * len(self)
-        return length
+        self._undo_peek_beyond()
+        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * len(self)
 
     def __iter__(self) -> Iterator[Any]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        epoch, has_told_epoch = self._next_epoch(), self._has_told_epoch
+        self._undo_peek_beyond()
+        self._move_past_finished(current_consumer())
+        epoch = self._next_epoch()
         yield from self._rest_of_epoch()
-        # A loop that counts epochs itself has no pass to spare for batches that had had no step.
-        while epoch < self._loop_epoch and self._next_epoch() == epoch + 1:
-            if not self._is_loop_beyond(epoch, has_told_epoch):
+        # Batches that had had no step lead the pass of the epoch that the loop had come to.
+        while epoch < self._loop_epoch:
+            self._move_past_finished(current_consumer())
+            if self._start.epoch != (epoch := epoch + 1):
                 return
-            epoch += 1
             yield from self._rest_of_epoch()
 
     def _rest_of_epoch(self) -> Iterator[Any]:
@@ -128,14 +131,21 @@ class EpochLoader:
     def state_dict(self) -> dict[str, Any]:
         """The position after the batches that have reached the weights. One rank's serves for all.
 
-        Those are the ones handed out before the last step of a PyTorch optimizer. Until there has been such
-        a step, or a backward pass for one, they are all that have been handed out.
+        Those are the ones that the loop had worked on by the last step of a PyTorch optimizer, and not any
+        that a wrapper has fetched ahead. In a loop with no optimizer they are all that have been handed out.
         """
         self._catch_up()
         if self._is_led:
             return asdict(self._position())
-        has_left = self._pass is not None and self._readers.has_been_left(self._pass)
-        return asdict(self._position().with_loop_epoch(max(self._start.epoch + has_left, self._loop_epoch)))
+        if self.dataset._checks and self._readers.is_fetched_by_a_thread():
+            raise Error(
+                "a thread fetches this loader's batches ahead of the loop, so the loader cannot know which "
+                "have been trained on. To fix it, leave reading ahead to the DataLoader's num_workers, or "
+                "save dataset.state_dict(consumed=N) in place of the loader's state"
+            )
+        if (epoch := self._readers.epoch_in_use()) is None:
+            epoch = self._start.epoch + (self._pass is not None and self._readers.has_been_left(self._pass))
+        return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
@@ -150,7 +160,6 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
-        self._has_told_epoch = False
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:
@@ -160,13 +169,12 @@ class EpochLoader:
         """A copy has the position, and none of the iterators."""
         self._catch_up()
         self._move_past_finished()
-        fresh = {"_readers": Readers(count_steps), "_pass": None, "_earlier_optimizer": None}
+        fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None}
         return self.__dict__ | fresh | {"_settled": self._position()}
 
     def _follow(self, count_own_steps: Callable[[], int]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
         self._readers, self._is_led = Readers(count_own_steps), True
-        self._readers.expect_steps()
 
     def _accumulating(self) -> int:
         """How many of the latest batches are known to be waiting for a step."""
@@ -180,14 +188,16 @@ class EpochLoader:
         self._catch_up()
         return self._start.epoch + self._has_finished()
 
-    def _is_loop_beyond(self, epoch: int, has_told_epoch: bool) -> bool:
-        """Whether a resumed loop believes itself in a later epoch. If it may, every rank must ask.
+    def _has_only_peeked_beyond(self) -> bool:
+        """Whether a peek has gone through the batches that lead a resumed pass, and into its own epoch."""
+        if not (self._loaded and self._pass and self._loaded.epoch < self._start.epoch == self._loop_epoch):
+            return False
+        return self._position() == self._loaded and self._readers.has_only_peeked(self._pass)
 
-        A loop that starts at `next_epoch` reads it on all ranks. One that only logs it may not.
-        """
-        if epoch < self._loop_epoch and self.dataset._holds_on_all_ranks(has_told_epoch):
-            self._loop_epoch = 0
-        return epoch < self._loop_epoch
+    def _undo_peek_beyond(self) -> None:
+        self._catch_up()
+        if self._loaded and self._has_only_peeked_beyond():
+            self._move_to(self._loaded)
 
     def _position(self) -> Position:
         return self._readers.position(self._accumulating()) or self._settled
@@ -210,11 +220,13 @@ class EpochLoader:
             self._loaded = None
         self._start, self._pass = self._edge(self._start.epoch + 1), None
 
-    def _has_finished(self) -> bool:
-        return not self._is_led and self._pass is not None and self._readers.has_finished(self._pass)
+    def _has_finished(self, consumer: Consumer | None = None) -> bool:
+        return (
+            not self._is_led and self._pass is not None and self._readers.has_finished(self._pass, consumer)
+        )
 
-    def _move_past_finished(self) -> None:
-        if self._has_finished():
+    def _move_past_finished(self, consumer: Consumer | None = None) -> None:
+        if self._has_finished(consumer):
             self._move_past()
 
     def _catch_up(self) -> None:

@@ -5,7 +5,9 @@ shuffled pass that stops early. So this module looks up the call stack. It is th
 private names. See journal/catching-a-second-division.md.
 """
 
+import dis
 import gc
+import inspect
 import itertools
 import math
 import operator
@@ -15,8 +17,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
-from functools import partial
-from types import FrameType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import torch
@@ -25,9 +26,11 @@ from torch.utils.data._utils.fetch import _IterableDatasetFetcher, _MapDatasetFe
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from reshuffle.torch._frameworks import Framework, framework_of
+from reshuffle.torch._shared import Shared
 
 FETCH_CODE = (_MapDatasetFetcher.fetch.__code__, _IterableDatasetFetcher.fetch.__code__)
 LOADER_MODULES = ("torch.utils.data.", "torchdata.", "accelerate.data_loader")
+PASSED_THROUGH = ("reshuffle.", "contextlib", "tqdm.")
 # What the samplers of PyTorch, Accelerate and others call the number of ranks among which they divide.
 RANK_COUNT_NAMES = ("num_replicas", "num_processes", "world_size", "dp_size")
 # How many objects to look through for a dataset within its wrappers.
@@ -58,6 +61,8 @@ class Loader:
     """Whether those read equally many batches. With `in_order=False` the faster ones read more."""
     batches_ahead: int
     """How many batches those read, all together, before the trainer asks for them."""
+    shared_batch_size: Shared[Any] | None = None
+    """Where to tell the trainer's process of reads, if that watches the iterator."""
 
 
 class Fetch(NamedTuple):
@@ -92,31 +97,29 @@ class FetchFinder:
         return self._reads_ours[fetch.fetcher]
 
 
-def call_at_end(fetcher: Any, owner: object, callback: Callable[[], None]) -> None:
-    """Calls back if the iterable dataset of this fetcher runs out, of which PyTorch tells nobody.
+def current_iterator(top: FrameType | None = None) -> Any:
+    """The DataLoader's iterator on the call stack, if there is one. See `current_loader`."""
+    return next((it for it in _loader_objects(top) if isinstance(it, _BaseDataLoaderIter)), None)
 
-    Replaces the owner's earlier callback, since one iterator may go through any number of epochs.
+
+def watch(iterator: Any, on_batch: Callable[[int], None], on_end: Callable[[int], None]) -> None:
+    """Calls back as the trainer asks for a batch, and as it finds none left, with how many it has had.
+
+    PyTorch tells a dataset of neither.
     """
-    if not isinstance(fetcher.fetch, _WatchedFetch):
-        fetcher.fetch = _WatchedFetch(fetcher)
-    fetcher.fetch.callbacks[id(owner)] = callback
+    # Weakly, or a cycle would keep the loader's processes alive.
+    reference, wrapped = weakref.ref(iterator), vars(iterator).get("_next_data")
 
-
-class _WatchedFetch:
-    def __init__(self, fetcher: Any) -> None:
-        self.callbacks: dict[int, Callable[[], None]] = {}
-        # Weakly, or a cycle would keep the iterable open.
-        self._fetcher = weakref.ref(fetcher)
-        self._wrapped = vars(fetcher).get("fetch")
-
-    def __call__(self, *args: Any, **options: Any) -> Any:
-        fetcher: Any = self._fetcher()
+    def next_data() -> Any:
+        it: Any = reference()
+        on_batch(it._num_yielded)
         try:
-            return (self._wrapped or partial(type(fetcher).fetch, fetcher))(*args, **options)
+            return wrapped() if wrapped else type(it)._next_data(it)
         except StopIteration:
-            for callback in self.callbacks.values():
-                callback()
+            on_end(it._num_yielded)
             raise
+
+    iterator._next_data = next_data
 
 
 def parts_of(wrapper: object) -> Iterator[object]:
@@ -144,17 +147,41 @@ def is_accelerates_own_count() -> bool:
     )
 
 
+def is_called_from(function: str) -> bool:
+    return any(frame.f_code.co_name == function for frame in _stack())
+
+
+class Consumer(NamedTuple):
+    """The code that asks an iterator of ours for a batch."""
+
+    code: CodeType | None
+    is_for_statement: bool
+
+    @property
+    def is_generator(self) -> bool:
+        return bool(self.code and self.code.co_flags & inspect.CO_GENERATOR)
+
+    @property
+    def is_loop(self) -> bool:
+        """Whether it is a `for` statement that deals with the batches itself."""
+        return self.is_for_statement and not self.is_generator
+
+
+def current_consumer() -> Consumer:
+    """Looks through progress bars, which hold nothing back."""
+    frame = next((it for it in _stack() if not _module(it).startswith(PASSED_THROUGH)), None)
+    if frame is None:
+        return Consumer(None, False)
+    return Consumer(frame.f_code, dis.opname[frame.f_code.co_code[frame.f_lasti]] == "FOR_ITER")
+
+
 def current_loader(top: FrameType | None = None) -> Loader | None:
     """Describes the DataLoader on the call stack, or on the one below `top`, if there is one.
 
     There is while a loader reads in the trainer's process, in any process that it forked, which inherits the
     stack, and while it pickles the dataset for a process that it spawns.
     """
-    # Look only at the loaders' frames, since reading a frame's locals keeps them alive.
-    owners = [
-        frame.f_locals.get("self") for frame in _stack(top) if _module(frame).startswith(LOADER_MODULES)
-    ]
-    iterator = next((owner for owner in owners if isinstance(owner, _BaseDataLoaderIter)), None)
+    owners, iterator = _loader_objects(top), current_iterator(top)
     if iterator is None:
         return None
     samplers = list(_nested_samplers(iterator._index_sampler))
@@ -179,6 +206,11 @@ def current_loader(top: FrameType | None = None) -> Loader | None:
         takes_turns=getattr(iterator, "_in_order", True),
         batches_ahead=iterator._num_workers * (getattr(iterator, "_prefetch_factor", None) or 0),
     )
+
+
+def _loader_objects(top: FrameType | None) -> list[object]:
+    # Look only at the loaders' frames, since reading a frame's locals keeps them alive.
+    return [frame.f_locals.get("self") for frame in _stack(top) if _module(frame).startswith(LOADER_MODULES)]
 
 
 def _stack(top: FrameType | None = None) -> Iterator[FrameType]:

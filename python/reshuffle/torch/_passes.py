@@ -18,6 +18,8 @@ LOWEST_INDICES = 32
 FIRST_INDICES = 4
 # How many short passes may precede training, as for a normalisation's statistics.
 SHORT_PASSES = 3
+# How many of those may come in a row with no backward pass and no step.
+IDLE_PASSES = 2
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:

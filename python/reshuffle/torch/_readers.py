@@ -1,13 +1,16 @@
 """Which of an `EpochLoader`'s iterators training reads from, and how far it has come."""
 
 import json
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
-from reshuffle.torch._passes import PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import FirstStep
+from reshuffle.torch._loader import Consumer, current_consumer
+from reshuffle.torch._pace import Pace
+from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, see_work, step_watch
 
 
 @dataclass(frozen=True)
@@ -69,41 +72,68 @@ class Reader:
     """One iterator over a pass."""
 
     over: Pass
+    consumer: Consumer
+    pace: Pace
+    before: "Reader | None" = None
+    """The last epoch's, if a wrapper went on from it while it held batches. They share a pace."""
+    offset: int = 0
+    """How many batches the pace had counted before this iterator's first."""
     taken: int = 0
     trained: int = 0
-    """How many batches it had given at the last optimizer step that was put down to it."""
+    """How many of its batches the loop had worked on at the last optimizer step that was put down to it."""
     has_read_since_step: bool = False
     is_open: bool = True
     has_run_out: bool = False
+    has_worked_since_end: bool = False
+    thread: threading.Thread = field(default_factory=threading.current_thread)
 
     @property
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
         return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out
 
+    @property
+    def has_left_its_loop(self) -> bool:
+        """Whether it has run out in a `for` statement of the loop's own, which then holds no more batches."""
+        return self.has_run_out and self.consumer.is_loop
+
+    @property
+    def may_hold_batches(self) -> bool:
+        return self.pace.may_hold_batches and not self.has_left_its_loop
+
+    def in_use(self) -> tuple["Reader", int]:
+        """The iterator whose batches the loop has come to, and how many of them it has worked on."""
+        if self.has_left_its_loop and self.pace.has_worked and self.pace.may_hold_batches:
+            return self, self.taken  # what looked like a lead was passed over
+        reader = self
+        while reader.before and self.pace.used <= reader.offset:
+            reader = reader.before
+        return reader, self.pace.used - reader.offset
+
 
 class Readers:
     """Puts each optimizer step down to an iterator. The others are peeks, which move nothing.
 
-    Until a step has been seen, or gradients wait for one, there is nothing to go by, so every batch
-    counts that is no evident peek.
+    If the loop takes no steps there is nothing to go by, so every batch counts that is no evident peek.
 
     Args:
-        count_steps: Gives a number that changes with each step, or None if steps cannot be seen.
+        count_own_steps: Gives a number that changes with each step of a framework's own loop.
     """
 
-    def __init__(self, count_steps: Callable[[], int | None]) -> None:
-        self._sees_steps = False
+    def __init__(self, count_own_steps: Callable[[], int] | None = None) -> None:
+        self._count_own_steps = count_own_steps
+        self._sees_steps = count_own_steps is not None
+        self._has_stepped = self._has_backward = False
         self._first_step: FirstStep | None = None
-        self._count_steps = count_steps
-        self._steps = count_steps()
+        self._work = self._see_work()
         self._readers: list[Reader] = []  # the one that read last comes first
         self._trainer: Reader | None = None
+        self._pace: Pace | None = None
 
     def expect_steps(self) -> None:
         """Counts no batch before the first step either."""
         self._look()
-        self._sees_steps, self._first_step = self._steps is not None, None
+        self._sees_steps = self._work.steps is not None
 
     def clear(self) -> None:
         self._look()
@@ -113,24 +143,34 @@ class Readers:
     def open(self, over: Pass) -> Iterator[Reader]:
         self._look()
         self._look_for_first_step()
-        if not self._sees_steps and not self.is_being_read(over):
+        if not (self._has_stepped or self._count_own_steps or self._first_step_is_watched(over)):
             self._first_step = FirstStep()
+        reader = Reader(over, current_consumer(), Pace(self._pace))
+        if self._readers and _goes_on(last := self._readers[0], reader):
+            reader.pace, reader.before, reader.offset = last.pace, last, last.pace.taken
+            last.in_use()[0].before = None
         # Of an earlier pass, keep only what a step or a checkpoint may yet be about.
-        self._readers = [it for it in self._readers if it.over is over or it is self._guess_trainer()]
-        reader = Reader(over)
+        kept = (it for it in self._readers if it.over is over or it is self._guess_trainer())
+        self._readers = [it for it in kept if not (it.over is over and self._is_peek_at_all(it))]
         try:
             yield reader
         finally:
             self._look()
             reader.is_open = False
+            if reader.has_run_out:
+                reader.consumer = current_consumer()
+            if reader.has_left_its_loop:
+                self._pass_over_unused(reader)
             if reader in self._readers and not self._may_be_training(reader):
                 self._readers.remove(reader)
 
     def count_batch(self, reader: Reader) -> None:
-        self._look()
-        reader.taken += 1
-        reader.has_read_since_step = True
-        self._readers = [reader, *(it for it in self._readers if it is not reader)]
+        with WORK_LOCK:
+            self._look()
+            reader.taken += 1
+            reader.pace.taken += 1
+            reader.has_read_since_step, reader.thread = True, threading.current_thread()
+            self._readers = [reader, *(it for it in self._readers if it is not reader)]
 
     def position(self, accumulating: int) -> Position | None:
         """None if nothing has been trained on. `accumulating` batches are known not to have been."""
@@ -140,7 +180,36 @@ class Readers:
             trainer = self._trainer
             return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
-        return reader.over.position_after(max(reader.taken - accumulating, 0)) if reader else None
+        if reader is None or self._awaits_work(reader):
+            return None
+        # Updates by hand follow their backward pass at once.
+        reader, batches = reader.in_use() if self._is_paced() else (reader, reader.taken)
+        return reader.over.position_after(max(batches - accumulating, 0))
+
+    def epoch_in_use(self) -> int | None:
+        """That of the batches which a wrapper still holds, if it may hold any."""
+        self._look()
+        reader = self._guess_trainer()
+        if (
+            reader
+            and reader.may_hold_batches
+            and (self._sees_steps or self._is_paced() or self._awaits_work(reader))
+        ):
+            return reader.in_use()[0].over.position_after(0).epoch
+        return None
+
+    def is_fetched_by_a_thread(self) -> bool:
+        """Whether one has run ahead of the loop, by a number of batches that nothing shows."""
+        self._look()
+        reader = self._guess_trainer()
+        if reader is None or reader.thread in (threading.current_thread(), step_watch().last_thread):
+            return False
+        pace = reader.pace
+        if self._count_own_steps or (pace.is_in_lockstep and (pace.has_worked or pace.taken == 1)):
+            return False
+        if self._sees_steps and not self._trainer:
+            return False
+        return not (reader.has_run_out and (pace.passes or pace.updates) % pace.taken == 0)
 
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
@@ -153,10 +222,16 @@ class Readers:
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))
 
-    def has_finished(self, over: Pass) -> bool:
-        readers, is_finished = self._of(over), False
+    def has_only_peeked(self, over: Pass) -> bool:
+        """Whether the loop has worked on no batch, and taken only a few of this pass."""
+        return not self.has_begun(over) and not any(it.pace.has_worked for it in self._readers)
+
+    def has_finished(self, over: Pass, consumer: Consumer | None = None) -> bool:
+        """`consumer` is the code that is about to begin another pass, if any is."""
+        readers = [it for it in self._of(over) if it.consumer == consumer or not self._is_peek_at_all(it)]
         if any(it.trained and it.taken == len(over.turns) for it in readers):
             return True
+        is_finished = False
         for reader in reversed(readers):
             if reader.taken == len(over.turns):
                 is_finished |= reader.is_long or (not self._sees_steps and reader.taken > 1)
@@ -170,8 +245,12 @@ class Readers:
         if self._sees_steps:
             # Allow a few trial steps, as to warm up a compiled model.
             return reader.trained > 0 and sum(it.trained for it in others) > PEEK_BATCHES
-        earlier = [it.taken for it in others if it.is_long]
-        return reader.taken >= PEEK_BATCHES and is_repeat(len(earlier), sum(earlier), len(reader.over.turns))
+        earlier = [it for it in others if it.is_long]
+        is_idle = not any(it.pace.has_worked for it in (reader, *earlier))
+        if is_idle and len(earlier) >= IDLE_PASSES and reader.taken > PEEK_BATCHES:
+            return True
+        read = sum(it.taken for it in earlier)
+        return reader.taken >= PEEK_BATCHES and is_repeat(len(earlier), read, len(reader.over.turns))
 
     def _of(self, over: Pass) -> list[Reader]:
         self._look()
@@ -180,29 +259,105 @@ class Readers:
     def _may_be_training(self, reader: Reader) -> bool:
         return reader.is_open or reader.is_long or (not self._sees_steps and reader.taken > 1)
 
+    def _is_peek_at_all(self, reader: Reader) -> bool:
+        """Whether a call such as `list` has taken the few batches of a pass, and no work has followed."""
+        consumer = reader.consumer
+        is_idle = self._sees_steps and not reader.pace.has_worked and not self._count_own_steps
+        is_call = not (consumer.is_for_statement or consumer.is_generator)
+        return is_idle and is_call and reader.has_run_out and reader.taken <= PEEK_BATCHES
+
+    def _pass_over_unused(self, reader: Reader) -> None:
+        """Moves the position past batches that the loop has left behind, if no gradients wait."""
+        if self._work.passes > self._work.passes_at_step or self.is_being_read(reader.over):
+            return
+        is_evaluation = self._has_backward and not reader.pace.has_worked and reader.taken > PEEK_BATCHES
+        has_skipped_first = reader is self._trainer and not reader.has_read_since_step
+        if (is_evaluation or has_skipped_first) and reader in self._readers:
+            self._trainer, reader.trained = reader, reader.taken
+
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
         return max(latest, key=lambda it: (it.is_long and it.taken, it.is_open), default=None)
 
+    def _first_step_is_watched(self, over: Pass) -> bool:
+        return self._first_step is not None and (self._sees_steps or self.is_being_read(over))
+
+    def _is_paced(self) -> bool:
+        return self._has_backward and self._work.steps is not None
+
+    def _awaits_work(self, reader: Reader) -> bool:
+        """Whether the first backward pass on this iterator's batches is yet to come."""
+        if reader.pace.has_worked or not (reader.is_open or reader.may_hold_batches):
+            return False
+        # A loop that has an optimizer and goes through many batches with no work is not using it.
+        is_early = reader.taken <= PEEK_BATCHES or (reader.is_open and not reader.consumer.is_loop)
+        return self._is_paced() or bool(is_early and self._first_step and self._first_step.has_optimizer())
+
     def _look_for_first_step(self) -> None:
         if self._first_step and self._first_step.has_been_bypassed():
             self._sees_steps, self._first_step = False, None
-        elif self._first_step and self._first_step.is_under_way():
-            self._sees_steps = self._steps is not None
+        elif self._first_step and self._first_step.has_gradients():
+            self._sees_steps = self._work.steps is not None
+
+    def _see_work(self) -> Work:
+        return Work(self._count_own_steps()) if self._count_own_steps else see_work()
 
     def _look(self) -> None:
-        """Takes in the steps since the last look. Comes before every change, so that their order is known."""
-        steps, before = self._count_steps(), self._steps
-        if steps == before:
-            return
-        candidates = [it for it in self._readers if it.has_read_since_step and (it.is_open or it.is_long)]
+        """Takes in the work since the last look. Comes before every change, so that their order is known."""
+        with WORK_LOCK:
+            before, now = self._work, self._see_work()
+            self._work, passes = now, before.passes
+            if now.steps != before.steps:
+                passes = max(now.passes_at_step, passes)
+                if passes > before.passes or before.passes > before.passes_at_step:
+                    self._add_work(passes - before.passes, now.updates - before.updates)
+                else:
+                    self._add_work(0, abs((now.steps or 0) - (before.steps or 0)), is_bare=True)
+                self._add_step()
+            if now.passes > passes:
+                self._add_work(now.passes - passes, 0)
+
+    def _add_work(self, passes: int, updates: int, *, is_bare: bool = False) -> None:
+        """A step that `is_bare` has had no backward pass, and is itself the work on the latest batches."""
+        seen: list[Pace] = []
+        for it in self._readers:
+            it.has_worked_since_end = not it.is_open
+            if it.pace in seen:
+                continue
+            seen.append(it.pace)
+            self._has_backward |= passes > 0
+            if self._count_own_steps:
+                it.pace.used = it.pace.taken
+            elif passes or is_bare or not (it.pace.passes and it.pace.has_new_batches):
+                is_at_end = it.taken == len(it.over.turns)
+                it.pace.add_work(passes, updates, is_at_end=is_at_end, is_closed=not it.is_open)
+
+    def _add_step(self) -> None:
+        read = (it for it in self._readers if it.has_read_since_step or self._has_gone_on(it))
+        candidates = [it for it in read if it.is_open or it.is_long]
         # A step on none of these batches says nothing of the loop that reads them.
-        self._steps, self._sees_steps = steps, steps is not None and (self._sees_steps or bool(candidates))
+        self._sees_steps = self._work.steps is not None and (self._sees_steps or bool(candidates))
         if candidates:
             latest = (it for it in candidates if it.over is candidates[0].over)
-            self._trainer = max(latest, key=lambda it: (it.trained > 0, it.is_open))
-            self._trainer.trained, self._first_step = self._trainer.taken, None
+            reader = max(latest, key=lambda it: (it.trained > 0 or it.before is not None, it.is_open))
+            self._trainer, trained = reader.in_use()
+            self._trainer.trained, self._pace = trained, reader.pace
+            self._has_stepped, self._first_step = True, None
         elif self._first_step:
             self._first_step.note_weights()
-        for reader in self._readers:
-            reader.has_read_since_step = False
+        for it in self._readers:
+            it.has_read_since_step = False
+
+    def _has_gone_on(self, reader: Reader) -> bool:
+        """Whether the loop has worked on more of its batches since the last step, as on a wrapper's last."""
+        if reader.pace is not self._pace or not (reader.is_open or reader.taken == len(reader.over.turns)):
+            return False
+        in_use, batches = reader.in_use()
+        return batches > in_use.trained
+
+
+def _goes_on(last: Reader, reader: Reader) -> bool:
+    """Whether a wrapper has come to the end of one pass, and gone straight on to the next to fill up."""
+    is_straight_on = last.has_run_out and not last.has_worked_since_end and last.over is not reader.over
+    may_be_training = last.pace.has_worked or last.taken <= PEEK_BATCHES
+    return is_straight_on and may_be_training and last.may_hold_batches and last.consumer == reader.consumer

@@ -5,8 +5,8 @@ own seed, only the way that the pass ended can tell. They talk through the proce
 `set_epoch` is no collective call.
 """
 
-import itertools
 import json
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -14,8 +14,8 @@ import torch.distributed as dist
 
 # How many ranks compare their reads.
 WINDOW = 32
-
-_polls = itertools.count()
+# How long a rank at the end of a pass waits for the others' reads. They may have made no such pass.
+PATIENCE_S = 10.0
 
 
 class Suspicion(NamedTuple):
@@ -30,11 +30,14 @@ class Suspicion(NamedTuple):
     def publish(self) -> None:
         _store().set(self._key(dist.get_rank()), json.dumps([list(self.lowest_indices), self.order]))
 
-    def is_confirmed(self, group: "dist.ProcessGroup | None") -> bool:
-        """Call it once all ranks have come to the next epoch, and so have published."""
+    def is_confirmed(self, group: "dist.ProcessGroup | None", *, waits: bool = False) -> bool:
+        """Once all ranks have come to the next epoch they have published, and there is no need to wait."""
         everyone, own = dist.get_process_group_ranks(group or dist.group.WORLD), dist.get_rank(group)
         first = own - own % self.ranks
         keys = [self._key(rank) for rank in everyone[first : first + self.ranks][:WINDOW]]
+        deadline = time.monotonic() + PATIENCE_S * waits
+        while not _store().check(keys) and time.monotonic() < deadline:
+            time.sleep(0.01)
         if len(keys) < 2 or not _store().check(keys):
             return False
         lowest, orders = zip(*(json.loads(_store().get(key)) for key in keys), strict=True)
@@ -43,14 +46,6 @@ class Suspicion(NamedTuple):
 
     def _key(self, rank: int) -> str:
         return f"reshuffle/share/{self.generation}/{rank}"
-
-
-def holds_on_all_ranks(holds: bool, group: "dist.ProcessGroup | None") -> bool:
-    """Waits for every rank's answer. Unlike a collective call, it is safe on a thread that fetches ahead."""
-    prefix = f"reshuffle/poll/{next(_polls)}"
-    _store().set(f"{prefix}/{dist.get_rank()}", json.dumps(holds))
-    everyone = dist.get_process_group_ranks(group or dist.group.WORLD)
-    return holds and all(json.loads(_store().get(f"{prefix}/{rank}")) for rank in everyone)
 
 
 def _store() -> Any:

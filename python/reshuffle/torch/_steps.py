@@ -1,19 +1,36 @@
-"""Notices when an optimizer steps, since only then have the batches before it reached the weights."""
+"""Notices backward passes and optimizers' steps, by which batches reach the weights."""
 
 import functools
 import gc
+import threading
 import weakref
 from collections.abc import Iterator
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
+from reshuffle.torch._loader import is_called_from
 from reshuffle.torch._shared import Shared
 
 # How many of a parameter's values are compared, to see whether it has changed.
 WEIGHTS_COMPARED = 16
+
+# A wrapper may fetch on one thread while another steps or saves.
+WORK_LOCK = threading.RLock()
+
+
+class Work(NamedTuple):
+    """What this process has done so far."""
+
+    steps: int | None
+    """None if they cannot be seen."""
+    passes: int = 0
+    """Backward passes."""
+    passes_at_step: int = 0
+    updates: int = 0
+    """Steps, of which several with no backward pass in between count as one."""
 
 
 class StepWatch:
@@ -21,31 +38,82 @@ class StepWatch:
 
     def __init__(self) -> None:
         self.last_optimizer: weakref.ref[Any] | None = None
+        self.last_thread: threading.Thread | None = None
         self.shared_count: Shared[tuple[int]] = Shared((0,))
         """For loader processes to see. It leaves out compiled steps."""
-        self._count = 0
-        self._has_stepped = False
+        self._count = self._updates = self._passes_at_step = 0
+        self._backward: BackwardPasses | None = None
+        self._has_compiled_step = False
         self._is_blind = False
         register_optimizer_step_post_hook(self._see_step)
 
     def count(self) -> int | None:
         """Goes up if there has been a step since the last call. None if steps cannot be seen."""
-        self._count, self._has_stepped = self._count + self._has_stepped, False
+        if self._has_compiled_step:
+            self._has_compiled_step = False
+            self._add_step(may_be_several=True)
         return None if self._is_blind else self._count
 
+    def work(self) -> Work:
+        with WORK_LOCK:
+            self._backward = self._backward or BackwardPasses()
+            return Work(self.count(), self._backward.count(), self._passes_at_step, self._updates)
+
     def _see_step(self, optimizer: Any, *_: Any) -> None:
-        # A flag and not a count, on whose every value torch.compile would compile a step anew.
-        self._has_stepped = True
         if torch.compiler.is_compiling():
+            # A flag and not a count, on whose every value torch.compile would compile a step anew.
+            self._has_compiled_step = True
+            return
+        # torch.distributed.checkpoint takes an empty step to create the optimizer's state.
+        if is_called_from("_init_optim_state"):
             return
         self.last_optimizer = weakref.ref(optimizer)
+        if not _is_in_backward():
+            self.last_thread = threading.current_thread()
         self.shared_count.set((self.shared_count.get()[0] + 1,))
         # The replays of a CUDA graph call no hooks.
-        self._is_blind |= torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
+        self._is_blind |= _is_capturing()
+        self._add_step()
+
+    def _add_step(self, *, may_be_several: bool = False) -> None:
+        with WORK_LOCK:
+            self._count += 1
+            if self._backward and (passes := self._backward.count()) > self._passes_at_step:
+                self._updates += passes - self._passes_at_step if may_be_several else 1
+                self._passes_at_step = passes
+
+
+class BackwardPasses:
+    """Counts those of all threads. PyTorch has no hook for them but numbers them, so an empty one can ask."""
+
+    def __init__(self) -> None:
+        self._count = self._own = 0
+
+    def count(self) -> int:
+        if _is_in_backward():
+            self._note()
+        elif not _is_capturing():
+            with torch.inference_mode(False):
+                leaf = torch.zeros((), dtype=torch.float32, device="cpu", requires_grad=True)
+                leaf.register_hook(self._note)
+                self._own += 1
+                leaf.backward()
+        return self._count
+
+    def _note(self, *_: Any) -> None:
+        self._count = max(self._count, torch._C._current_graph_task_id() + 1 - self._own)
+
+
+def _is_in_backward() -> bool:
+    return torch._C._current_graph_task_id() >= 0
+
+
+def _is_capturing() -> bool:
+    return torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
 class FirstStep:
-    """Notices a step that is under way before any has been taken, by gradients that change from now on."""
+    """The optimizers that may be about to take a loop's first step."""
 
     def __init__(self) -> None:
         # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
@@ -61,8 +129,13 @@ class FirstStep:
     def note_weights(self) -> None:
         self._weights_before = self._weights()
 
-    def is_under_way(self) -> bool:
+    def has_gradients(self) -> bool:
         return bool(self._gradients() - self._before)
+
+    def has_optimizer(self) -> bool:
+        if any(it() for it in self._optimizers):
+            gc.collect()  # an earlier model's may be garbage
+        return any(it() for it in self._optimizers)
 
     def has_been_bypassed(self) -> bool:
         """Whether the weights have changed. With no step, the loop then updates them by hand."""
@@ -76,9 +149,10 @@ class FirstStep:
     def _weights(self) -> dict[object, torch.Tensor]:
         """Some values of each parameter. Its version would not do, since a write to `.data` passes it by."""
         weights: dict[object, torch.Tensor] = {}
-        for it in filter(_is_plain, self._parameters()):
-            some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
-            weights[id(it), it.shape, it.dtype, it.device] = some.nan_to_num()
+        for parameter in self._parameters():
+            if _is_plain(it := _own_shard(parameter)):
+                some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
+                weights[id(parameter), it.shape, it.dtype, it.device] = some.nan_to_num()
         return weights
 
     def _gradients(self) -> set[tuple[int, int]]:
@@ -87,8 +161,13 @@ class FirstStep:
         return {(id(it), it._version) for it in gradients if it is not None}
 
 
+def _own_shard(parameter: Any) -> Any:
+    """What this rank keeps of a DTensor or of FSDP's flat parameter. Any other is whole."""
+    return getattr(parameter, "_local_tensor", getattr(parameter, "_local_shard", parameter))
+
+
 def _is_plain(parameter: Any) -> bool:
-    """Whether its values can simply be read. Those of a sharded one may be elsewhere, or have been freed."""
+    """Whether its values can simply be read. They may be elsewhere, or have been freed."""
     return (
         type(parameter) in (torch.Tensor, torch.nn.Parameter)
         and parameter.device.type in ("cpu", "cuda")
@@ -107,6 +186,10 @@ def step_watch() -> StepWatch:
 
 def count_steps() -> int | None:
     return step_watch().count()
+
+
+def see_work() -> Work:
+    return step_watch().work()
 
 
 def last_optimizer() -> object:
