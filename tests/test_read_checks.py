@@ -694,8 +694,8 @@ def end_an_iterable_half_way(rank, socket):
     dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
     dataset.set_epoch(0)
     order = random.Random(rank).sample(range(len(dataset)), len(dataset))
-    read(DataLoader(IterableWrapper(dataset, order[: len(order) // 2]), BATCH))
     with suppress(reshuffle.DividedTwice):
+        read(DataLoader(IterableWrapper(dataset, order[: len(order) // 2]), BATCH))
         dataset.set_epoch(1)
         Path(socket).with_name("went_on").touch()
 

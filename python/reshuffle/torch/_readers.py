@@ -1,6 +1,7 @@
 """Which of an `EpochLoader`'s iterators training reads from, and how far it has come."""
 
 import json
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -100,6 +101,10 @@ class Reader:
     @property
     def may_hold_batches(self) -> bool:
         return self.pace.may_hold_batches and not self.has_left_its_loop
+
+    def was_cut_short(self) -> bool:
+        """Whether it was dropped by an exception, or before the backward pass of its latest batch."""
+        return sys.exc_info()[0] is not None or (self.pace.passes > 0 and self.pace.has_new_batches)
 
     def in_use(self) -> tuple["Reader", int]:
         """The iterator whose batches the loop has come to, and how many of them it has worked on."""
@@ -216,8 +221,8 @@ class Readers:
 
     def has_been_left(self, over: Pass) -> bool:
         """Whether the loop has finished the pass, and is not still at its last batch."""
-        is_at_last_batch = any(it.is_open and it.taken == len(over.turns) for it in self._of(over))
-        return self.has_finished(over) and not is_at_last_batch
+        at_last_batch = (it for it in self._of(over) if it.taken == len(over.turns) and not it.has_run_out)
+        return self.has_finished(over) and not any(it.is_open or it.was_cut_short() for it in at_last_batch)
 
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))
