@@ -120,6 +120,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
+- [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
+- [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)

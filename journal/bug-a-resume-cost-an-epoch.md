@@ -5,19 +5,18 @@ trained for one epoch too few.
 
 **Cause.** [The position is that of the last step](bug-position-counted-batches-handed-out.md), and so lay in an epoch that the loop had left.
 
-**Fix.** The state also notes the epoch that the loop had come to. A resumed loop that reads `next_epoch` or calls `set_epoch` knows where it is, and gets those batches as a pass
-of their own. Any other gets them at the head of its own epoch's pass. Dropping them would lose them for a loop whose gradients wait for the next epoch's step, and an
-error would end a loop that counts only steps.
+**Fix.** The state also notes the epoch that the loop had come to. After a resume that is `next_epoch`, as it was before the stop, and those batches lead its pass. Dropping them would lose them for a loop
+whose gradients wait for the next epoch's step. Only `set_epoch` with the earlier epoch gives them a pass of their own.
 
-At first each rank decided alone. If only rank 0 logged `next_epoch`, its pass had 1 batch and the others' 14, so they fell out of step. Now the ranks ask each other when those
-batches run out, and the read counts only if all have made it, as they do in a loop that starts there. They ask through the process group's store, since the pass may be read on a
-thread of its own, where a collective call would mix with training's.
+At first a loop that had read `next_epoch` on all ranks got such a pass too. But one that only logged it then ran an epoch too few, one that read it on one rank and sent it to the others ran one too many, and
+any other did its work for the end of an epoch twice. Now a read is only a read, and the ranks have nothing to ask each other.
 
-Two plainer ways were worse. One long pass for every loop would move the steps of the loop that the guides show, so that its resume is no longer exact. Undoing the fix would cost
-every loop that counts for itself an epoch again.
+A loop has not left its epoch while a wrapper holds batches of it, or if an exception has stopped it at the last batch.
 
-**Cost.** That one pass is longer than `len(loader)`, so its steps fall on other batches. A loop that reads `next_epoch` on one rank and sends it to the others is taken to count for itself.
+**Cost.** That one pass is longer than `len(loader)`, so its steps fall on other batches.
 
-**Still open.** A loop that only logs `next_epoch`, but on all ranks, makes the same calls as one that starts there, and so runs one epoch too few.
+**Still open.** After the last epoch no pass is left for them to lead, so a step after the loop misses them. No fix is possible that keeps a read a read: a loop that starts at `next_epoch` and one that counts for itself
+get the same passes, so they must start at the same epoch, and only they know which is the last. That costs less than one step, where the first fix cost an epoch.
 
-**Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`, `test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch`.
+**Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`, `test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks`,
+`test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch`, `test_batches_that_took_no_step_lead_the_next_epoch_in_any_loop`.

@@ -11,20 +11,20 @@ one over a list can say if there are no loader processes. An iterable has wrappe
 read nothing new for a third of its reads.
 
 Ranks that each shuffle by their own seed share some indices either way, so at first their division passed for an early stop. Now they also compare their first indices. If those
-differ, they raise, unless an iterable was stopped before it ran out, which a wrapper round its loader's fetch sees in any process. A sampler runs out in the trainer's process, where
-loader processes make no call, and a loop with no loader has no end to see. There a stop at just 1/N raises, as it did before, and the error names the remedy: that is better than
-training on a fraction with no sign.
+differ, they raise, unless the pass was stopped before it ran out.
 
-The fetch is wrapped once. A wrapper for each epoch would overflow the stack of an endless iterator after some thousand epochs.
+For a while the checks saw only what a loader's processes read. So they could not see a sampler run out, which left a job's only epoch unjudged, and took a stop at just 1/N for a division. And if those processes
+read a whole epoch ahead, a peek and a pass made the same calls. Now the trainer's process watches each iterator that reads the dataset. It finds one on the stack as that reads, forks or pickles the dataset.
+A pass that runs out is judged at once, one that was stopped is no division, and one that follows a whole pass raises as soon as it is more than a peek.
 
-Two more things stay open. A job's only epoch has no next `set_epoch`, and the dataset gets no call when a sampler runs out. And if a loader's processes
-read a whole epoch ahead, they have made every call before the first batch is taken, so a peek and a pass are the same to the dataset:
-`test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead` shows it. `EpochLoader` sees what is taken, and has neither gap.
+**Still open.** A loop with no loader has no end to see. It is judged at the next `set_epoch` if there is one, and a stop at just 1/N of an order of the rank's own raises. So does a pass that itself ends there:
+the first half of a random order, and every second sample of another, can be the very same indices. The error names the remedy, which is better than training on a fraction with no sign.
 
-**Cost.** A bit for each sample under an iterable. An iterable that itself ends after 1/N of an order of the rank's own counts as a division.
+**Cost.** A bit for each sample under an iterable, and a page of shared memory for each iterator. A rank whose pass runs out at 1/N waits up to 10 s for the others' reads.
 
 **Tests.** `test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other`, `test_a_shuffled_half_from_a_list_raises_in_the_first_pass`,
 `test_an_iterable_may_make_several_views_of_each_sample`, `test_a_division_raises_though_each_rank_shuffles_by_its_own_seed`,
-`test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch`.
+`test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch`, `test_a_division_by_hand_raises_in_a_jobs_only_epoch`,
+`test_a_sampler_with_no_length_and_a_seed_for_each_rank_may_stop_half_way`, `test_a_second_pass_raises_though_processes_read_the_whole_epoch_ahead`.
 
-**Cases.** `trainers/blind_own_division_among_ranks`, `trainers/blind_false_alarms_end_a_right_run`.
+**Cases.** `trainers/blind_own_division_among_ranks`, `trainers/blind_false_alarms_end_a_right_run`, `trainers/blind_second_pass_of_a_short_epoch`.

@@ -12,8 +12,7 @@
 end of an epoch was taken for training, however little was left.
 
 **Fix.** Only a step that follows the loader's batches shows that the loop steps, and the state records it for the next process. A first step shows
-in gradients that change. If some of the weights' values change with no step, the loop updates them by hand, and the batches handed out count. Sharded weights are not read, since they may have
-been freed, nor are any once Accelerate has an optimizer. They are read anew after a step on a peek, which at first passed for an update by hand. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
+in gradients that change. If some of the weights' values change with no step, the loop updates them by hand, and the batches handed out count. Of sharded weights, the rank's own part is read. They are read anew after a step on a peek, which at first passed for an update by hand. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
 data module that had.
 
 A loaded state holds for its epoch until a step has been taken, or more has been read than a peek can be. Every rank sees the same steps. An iterator that has been
@@ -22,13 +21,10 @@ stepped on, or that reads on after another has reached the end, keeps its pass o
 **Cost.** A loop that takes no steps cannot go on from a state of one that did: its position stays. Nor can it redo a whole epoch by `set_epoch` after a
 resume that left only a peek's worth.
 
-**Still open.** In each of these a right program makes the same calls as another that needs the opposite answer:
+A peek that runs out makes the same calls as a loop that skips all of a short rest, so the caller's code decides. If a call such as `list` took the batches and no work followed, it was a peek,
+unless the same function goes on in the same way.
 
-| this | looks like |
-|---|---|
-| a wrapper that fetches one batch ahead | a first step on two batches |
-| updates by hand beside an optimizer that Accelerate has prepared, or a sharded one | a long accumulation |
-| a peek that runs out | a short rest whose batches the loop skips |
+**Still open.** A peek in a `for` statement is taken for such a loop, since the opposite mistake would cost that loop an epoch.
 
 **Tests.** In `test_epoch_loader.py`, `test_another_fit_goes_on_also_with_a_new_data_module`, and those from `test_a_resumed_loop_is_known_to_step_before_its_first_gradient` to
-`test_a_datasets_short_rest_outlasts_a_peek_but_not_training`.
+`test_a_datasets_short_rest_outlasts_a_peek_but_not_training`; `test_a_position_follows_sharded_weights`.

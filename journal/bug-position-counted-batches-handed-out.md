@@ -14,8 +14,7 @@ state.
 
 Where no step has been seen, as with an optimizer that is not PyTorch's, or cannot be, as in the replays of a CUDA graph, the batches handed out count
 as before. Only a dropped iterator that gave a single batch, or a short one beside a longer, is then taken for a peek. A first
-step that is under way shows in its gradients, for which the optimizers are sought among the process's objects as such a pass begins. Before the first backward
-pass nothing tells a loop that will step from one that never does, so a state saved just then counts the batch in hand.
+step that is under way shows in its gradients, for which the optimizers are sought among the process's objects as such a pass begins. [Backward passes tell the rest](bug-batches-fetched-ahead.md).
 
 **Cost.** A hook that sets a flag in each optimizer step. A loop that never steps on an epoch's last batches resumes with them, in that epoch. An
 iterator raises if its epoch is set or a state is loaded in mid-pass.

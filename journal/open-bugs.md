@@ -7,16 +7,14 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `trainers/blind_second_pass_of_a_short_epoch` | If processes read a whole epoch ahead, [a peek and a pass make the same calls](bug-checks-guessed-from-one-rank.md). |
-| `test_a_division_by_hand_raises_in_a_jobs_only_epoch` | There is no next `set_epoch`, and [the dataset gets no call when a sampler runs out](bug-checks-guessed-from-one-rank.md). |
-| `test_a_position_from_before_the_first_gradient_leaves_out_its_batch` | Until then [nothing tells a loop that will step from one that never does](bug-position-counted-batches-handed-out.md). |
-| `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it. |
-| `test_a_position_leaves_out_a_batch_that_a_wrapper_has_fetched_ahead` | It [looks like a first step on two batches](bug-position-at-its-edges.md). |
-| `test_a_position_follows_updates_by_hand_beside_a_prepared_optimizer` | It [looks like a long accumulation](bug-position-at-its-edges.md). |
-| `test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks` | Reading `next_epoch` on all ranks [is taken for starting there](bug-a-resume-cost-an-epoch.md). |
-| `test_a_peek_at_all_that_a_resume_left_does_not_use_it_up` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
-| `test_a_sampler_with_no_length_and_a_seed_for_each_rank_may_stop_half_way`, `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way` | A division with a seed for each rank reads the same, and that must raise. |
-| `trainers/unequal_ranks_repeat_many_samples` | Machines get equal slices whatever their ranks, and all ranks must take the same number of steps. |
+| `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
+| `test_a_first_step_of_two_backward_passes_leaves_out_a_batch_fetched_ahead`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
+| `test_a_position_counts_a_first_batch_that_the_loop_passed_over` | It [makes the same calls as a wrapper that fetches ahead](bug-batches-fetched-ahead.md#still-open). |
+| `test_a_step_after_the_last_epoch_gets_the_batches_that_waited_for_it` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
+| `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
+| `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
+| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
+| `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |
 
 ## Masters, security and launches
 
@@ -53,7 +51,6 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 ## Suspected, and still without a test
 
-- A loop that reads `next_epoch` on one rank and broadcasts it [may run one epoch too many](bug-a-resume-cost-an-epoch.md) after a resume whose last batches took no step.
 - Two restarts of a worker around [a request that was taken back too late](bug-a-request-taken-back.md) end in `SliceExpired`, and a look between a trainer's polls counts as a restart.
 - A paused `run` goes unnoticed in a launch that has lost its head.
 - `status` says that the job waits for you while two senders with partial copies keep it going.

@@ -120,6 +120,7 @@ class ReadChecks:
         self._split = Shared(Split(0, 0, 0))
         self._generation: Shared[tuple[int]] = Shared((0,))
         self._spawned_by: Loader | None = None
+        self._turn: Turn | None
         self._forget_passes()
 
     def follow_steps(self) -> None:
@@ -142,7 +143,7 @@ class ReadChecks:
         """Judges an epoch once, so that a caller who catches the error can go on."""
         turn = self._current_turn()
         try:
-            return turn and self._judge_share(turn)
+            return self._judge_share(turn) if turn else None
         finally:
             self._share.set(NO_SHARE)
 
@@ -229,7 +230,7 @@ class ReadChecks:
 
     def _forget_passes(self) -> None:
         self._finder = FetchFinder()
-        self._turn: Turn | None = None
+        self._turn = None
         self._watched: weakref.WeakKeyDictionary[object, Watched] = weakref.WeakKeyDictionary()
         self._places: weakref.WeakKeyDictionary[object, object] = weakref.WeakKeyDictionary()
         self._loaders: weakref.WeakKeyDictionary[object, Loader | None] = weakref.WeakKeyDictionary()

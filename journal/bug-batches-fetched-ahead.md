@@ -1,0 +1,49 @@
+# A position skipped the batches that a wrapper had fetched ahead
+
+**How it showed.** Under a CUDA prefetcher, each resume missed a batch. So did a state from before the job's first backward pass, one from just after the empty step that
+`torch.distributed.checkpoint` takes, and one of a loop that steps before its backward pass or fetches between the two. A resume after an evaluation on the training loader trained on that epoch again.
+
+**Cause.** [The position at a step](bug-position-counted-batches-handed-out.md) counted every batch that had been handed out by then. Steps alone cannot tell a batch that is held from one that is accumulated.
+
+**Fix.** The loader also counts backward passes. PyTorch has no hook for them, but numbers them, so an empty one on the CPU reads the count (`torch/_steps.py`).
+A batch counts only once work has followed it. With F for a fetch, B for a backward pass and S for a step (`torch/_pace.py`):
+
+| loop | calls | bursts of fetches | held |
+|---|---|---|---|
+| accumulates | FB FB S FB FB S | 1, 1, 1, 1 | 0 |
+| gathers a step's batches | FFBB S FFBB S | 2, 2 | 0 |
+| fetches one ahead | FFB S FB S FB S | 2, 1, 1 | 1 |
+
+A wrapper holds as many batches as its first burst is longer than the usual one. Once nothing more comes it hands them over, at the rate of work seen so far. One that goes straight on into the next epoch keeps its count.
+
+A thread that fetches ahead has no such order, so `state_dict` raises and names the remedy. It does not if the thread has never been ahead, or if the pass is over and each batch has had the same number of backward passes.
+
+Before the first backward pass, a living optimizer shows that the loop will step. A whole pass with no backward pass, in a loop that has them, is an evaluation, and nothing of it waits.
+
+Two other ways were weighed. Comparing the batches between steps fails when a `GradScaler` skips the first ones. Autograd's count of nodes needs no empty pass, but also rises when a loss is scaled after the next fetch.
+
+**Cost.** An empty backward pass of 30 µs, about once for each batch and each step of an `EpochLoader` in a loop of your own or under Accelerate. A state from before the first backward pass collects garbage once.
+Under a thread, an epoch's end raises too if batches had unequal numbers of backward passes.
+
+**Tests.** `test_stop_and_resume.py` now has wrappers, two optimizers, closures, skipped steps, steps inside the backward pass, compiled steps and updates by hand. In `test_epoch_loader.py`:
+`test_a_position_leaves_out_a_batch_that_a_wrapper_has_fetched_ahead`, `test_a_position_from_before_the_first_gradient_leaves_out_its_batch`, and those from
+`test_every_position_is_exact_under_a_wrapper_that_fetches_ahead` on.
+
+## Still open
+
+Each pair makes the same calls, and needs opposite answers. The loader gives the right-hand one.
+
+| this | looks like |
+|---|---|
+| a first step of two backward passes on one batch, with another held | a step on two gathered batches |
+| a loop that passes over its first batch | a wrapper that holds one |
+| a wrapper in a loop with no backward pass and no step | a loop with no wrapper |
+
+Until there is a second burst to go by, other first steps on several batches count as one batch, so that a resume repeats the rest and skips none.
+Only following each batch's data through the wrapper's copies could part them. That takes a tensor subclass or a dispatch mode in every step of the user's model.
+
+## A peek on one rank
+
+A peek needs its epoch, and an epoch is released only once every rank has asked. It makes the same call as the first batch of training, which must wait.
+The other ranks could ask from a thread, but that would take their present slice from them whenever one rank is merely early. Asking when the loader is made would fetch epoch 0 before each resume.
+So it stays open. `next_pass_length()` on all ranks asks for the epoch, as our modules for Lightning and the Trainer do.
