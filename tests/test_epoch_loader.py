@@ -796,7 +796,7 @@ def test_a_batch_that_is_fetched_between_a_backward_pass_and_its_step_is_not_cou
 
 def test_a_step_before_the_backward_pass_is_not_on_the_batch_in_hand(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
-    for number, batch in enumerate(loader):
+    for number, batch in enumerate(batch for _ in range(EPOCHS) for batch in loader):
         if number:
             loop.step()
         loop.backward(batch)
@@ -981,3 +981,29 @@ def test_a_loop_that_an_exception_stops_at_its_last_batch_has_not_left_its_epoch
     except KeyboardInterrupt:
         loader.load_state_dict(loader.state_dict())
     assert (loader.next_epoch, loader.next_pass_length()) == (0, 1)
+
+
+def test_a_loop_may_fetch_a_whole_epoch_before_it_trains(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in loader:
+        loop.train(batch)
+    for batch in [batch for batch in loader if batch]:
+        assert samples_before(loader) == len(loop.stepped_on)
+        loop.train(batch)
+    with torch.no_grad():
+        numbers_in(loader)
+    assert samples_before(loader) == 303
+
+
+def test_a_compiled_function_may_hold_both_the_backward_pass_and_the_step(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+
+    @torch.compile(backend="eager")
+    def train(batch):
+        torch.nn.Linear.forward(loop.model, batch["x"][:, None] / 100).mean().backward()
+        loop.optimizer.step()
+        loop.optimizer.zero_grad()
+
+    for number, batch in enumerate(fetch_ahead(loader, 2), 1):
+        train(batch)
+        assert samples_before(loader) == min(8 * number, 101)

@@ -35,7 +35,7 @@ from reshuffle.torch._passes import (
 )
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
-from reshuffle.torch._steps import see_work, step_watch
+from reshuffle.torch._steps import count_steps, step_watch
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -89,7 +89,9 @@ class Turn:
     """Whether a pass over most of the samples has run out."""
     idle_passes: int = 0
     """How many passes in a row have gone beyond a peek, with no backward pass and no step in between."""
-    work: object = None
+    steps: int | None = None
+    passes: int | None = None
+    """The counts of steps and of backward passes as the latest did."""
 
 
 class Watched(NamedTuple):
@@ -272,7 +274,9 @@ class ReadChecks:
         """A loader's process may have begun another, by loading a state."""
         (generation,) = self._generation.get()
         if self._turn and self._turn.generation != generation:
-            self._turn = replace(self._turn, generation=generation, is_read_through=False, idle_passes=0)
+            self._turn = replace(
+                self._turn, generation=generation, is_read_through=False, idle_passes=0, passes=None
+            )
         return self._turn
 
     def _check_batch(self, watched: Watched, batches: int) -> None:
@@ -280,8 +284,10 @@ class ReadChecks:
         turn = self._current_turn() if batches == PEEK_BATCHES + 1 else None
         if not (turn and watched.batch_size.get().at(turn.generation)):
             return
-        work = see_work()[:2]
-        turn.idle_passes, turn.work = (turn.idle_passes if work == turn.work else 0) + 1, work
+        # Most epochs have one pass, and need no count of backward passes.
+        steps, passes = count_steps(), step_watch().backward.count() if turn.idle_passes else None
+        is_idle = turn.steps == steps and steps is not None and turn.passes in (None, passes)
+        turn.idle_passes, turn.steps, turn.passes = turn.idle_passes * is_idle + 1, steps, passes
         if turn.is_read_through or turn.idle_passes > IDLE_PASSES:
             raise epoch_repeated(turn.epoch, watched.framework.to_set_epoch)
 

@@ -232,7 +232,8 @@ def _held_by(holder: object) -> Iterator[object]:
     found, seen = [holder], {id(holder)}
     for part in found:
         yield part
-        for other in (part.__closure__ or ()) if isinstance(part, FunctionType) else gc.get_referents(part):
+        others = (part.__closure__ or ()) if isinstance(part, FunctionType) else gc.get_referents(part)
+        for other in others[:WRAPPER_OBJECTS]:
             if gc.is_tracked(other) and id(other) not in seen and not isinstance(other, type | ModuleType):
                 seen.add(id(other))
                 found.append(other)

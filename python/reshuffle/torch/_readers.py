@@ -8,10 +8,12 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+import torch
+
 from reshuffle.torch._loader import Consumer, current_consumer
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, see_work, step_watch
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, count_steps, step_watch
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,10 @@ class Pass:
     generation: int
     """The dataset's, which any later `set_epoch` changes."""
 
+    @property
+    def epoch(self) -> int:
+        return self.position_after(0).epoch
+
 
 @dataclass(eq=False)
 class Reader:
@@ -96,11 +102,11 @@ class Reader:
     @property
     def has_left_its_loop(self) -> bool:
         """Whether it has run out in a `for` statement of the loop's own, which then holds no more batches."""
-        return self.has_run_out and self.consumer.is_loop
+        return self.has_run_out and self.consumer.is_loop and not self.has_worked_since_end
 
     @property
     def may_hold_batches(self) -> bool:
-        return self.pace.may_hold_batches and not self.has_left_its_loop
+        return self.pace.may_hold_batches and not self.has_left_its_loop and self.trained < self.taken
 
     def was_cut_short(self) -> bool:
         """Whether it was dropped by an exception, or before the backward pass of its latest batch."""
@@ -130,10 +136,11 @@ class Readers:
         self._sees_steps = count_own_steps is not None
         self._has_stepped = self._has_backward = False
         self._first_step: FirstStep | None = None
+        self._has_opened = False
         self._work = self._see_work()
         self._readers: list[Reader] = []  # the one that read last comes first
         self._trainer: Reader | None = None
-        self._pace: Pace | None = None
+        self._last_stepped_on: Reader | None = None
 
     def expect_steps(self) -> None:
         """Counts no batch before the first step either."""
@@ -146,11 +153,12 @@ class Readers:
 
     @contextmanager
     def open(self, over: Pass) -> Iterator[Reader]:
+        self._has_opened = True
         self._look()
         self._look_for_first_step()
         if not (self._has_stepped or self._count_own_steps or self._first_step_is_watched(over)):
             self._first_step = FirstStep()
-        reader = Reader(over, current_consumer(), Pace(self._pace))
+        reader = Reader(over, current_consumer(), Pace(self._usual_pace()))
         if self._readers and _goes_on(last := self._readers[0], reader):
             reader.pace, reader.before, reader.offset = last.pace, last, last.pace.taken
             last.in_use()[0].before = None
@@ -164,7 +172,6 @@ class Readers:
             reader.is_open = False
             if reader.has_run_out:
                 reader.consumer = current_consumer()
-            if reader.has_left_its_loop:
                 self._pass_over_unused(reader)
             if reader in self._readers and not self._may_be_training(reader):
                 self._readers.remove(reader)
@@ -195,12 +202,10 @@ class Readers:
         """That of the batches which a wrapper still holds, if it may hold any."""
         self._look()
         reader = self._guess_trainer()
-        if (
-            reader
-            and reader.may_hold_batches
-            and (self._sees_steps or self._is_paced() or self._awaits_work(reader))
-        ):
-            return reader.in_use()[0].over.position_after(0).epoch
+        if not (reader and reader.may_hold_batches):
+            return None
+        if self._sees_steps or self._is_paced() or self._awaits_work(reader):
+            return reader.in_use()[0].over.epoch
         return None
 
     def is_fetched_by_a_thread(self) -> bool:
@@ -272,13 +277,21 @@ class Readers:
         return is_idle and is_call and reader.has_run_out and reader.taken <= PEEK_BATCHES
 
     def _pass_over_unused(self, reader: Reader) -> None:
-        """Moves the position past batches that the loop has left behind, if no gradients wait."""
-        if self._work.passes > self._work.passes_at_step or self.is_being_read(reader.over):
+        """Moves the position past the batches that the loop has left behind in a pass that has run out."""
+        if reader not in self._readers or self.is_being_read(reader.over):
             return
-        is_evaluation = self._has_backward and not reader.pace.has_worked and reader.taken > PEEK_BATCHES
-        has_skipped_first = reader is self._trainer and not reader.has_read_since_step
-        if (is_evaluation or has_skipped_first) and reader in self._readers:
+        is_all_stepped_on = reader is self._trainer and not reader.has_read_since_step
+        has_skipped_first = is_all_stepped_on and self._work.passes == self._work.passes_at_step
+        if (has_skipped_first and reader.has_left_its_loop) or self._is_evaluation(reader):
             self._trainer, reader.trained = reader, reader.taken
+
+    def _is_evaluation(self, reader: Reader) -> bool:
+        """Whether a pass has had no work, and was not merely fetched ahead."""
+        if not self._has_backward or reader.pace.has_worked or reader.taken <= PEEK_BATCHES:
+            return False
+        last = self._last_stepped_on
+        is_again = last is not None and last.has_run_out and last.over.epoch == reader.over.epoch
+        return is_again or not torch.is_grad_enabled()
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
@@ -286,6 +299,9 @@ class Readers:
 
     def _first_step_is_watched(self, over: Pass) -> bool:
         return self._first_step is not None and (self._sees_steps or self.is_being_read(over))
+
+    def _usual_pace(self) -> Pace | None:
+        return self._last_stepped_on.pace if self._last_stepped_on else None
 
     def _is_paced(self) -> bool:
         return self._has_backward and self._work.steps is not None
@@ -305,7 +321,10 @@ class Readers:
             self._sees_steps = self._work.steps is not None
 
     def _see_work(self) -> Work:
-        return Work(self._count_own_steps()) if self._count_own_steps else see_work()
+        if self._count_own_steps:
+            return Work(self._count_own_steps())
+        # A framework may yet take over, and has no use for backward passes.
+        return step_watch().work() if self._has_opened else Work(count_steps())
 
     def _look(self) -> None:
         """Takes in the work since the last look. Comes before every change, so that their order is known."""
@@ -333,7 +352,7 @@ class Readers:
             self._has_backward |= passes > 0
             if self._count_own_steps:
                 it.pace.used = it.pace.taken
-            elif passes or is_bare or not (it.pace.passes and it.pace.has_new_batches):
+            elif passes or is_bare or not (self._has_backward and it.pace.has_new_batches):
                 is_at_end = it.taken == len(it.over.turns)
                 it.pace.add_work(passes, updates, is_at_end=is_at_end, is_closed=not it.is_open)
 
@@ -346,7 +365,7 @@ class Readers:
             latest = (it for it in candidates if it.over is candidates[0].over)
             reader = max(latest, key=lambda it: (it.trained > 0 or it.before is not None, it.is_open))
             self._trainer, trained = reader.in_use()
-            self._trainer.trained, self._pace = trained, reader.pace
+            self._trainer.trained, self._last_stepped_on = trained, reader
             self._has_stepped, self._first_step = True, None
         elif self._first_step:
             self._first_step.note_weights()
@@ -355,7 +374,8 @@ class Readers:
 
     def _has_gone_on(self, reader: Reader) -> bool:
         """Whether the loop has worked on more of its batches since the last step, as on a wrapper's last."""
-        if reader.pace is not self._pace or not (reader.is_open or reader.taken == len(reader.over.turns)):
+        is_dropped = not reader.is_open and reader.taken < len(reader.over.turns)
+        if is_dropped or reader.pace is not self._usual_pace():
             return False
         in_use, batches = reader.in_use()
         return batches > in_use.trained

@@ -42,7 +42,8 @@ class StepWatch:
         self.shared_count: Shared[tuple[int]] = Shared((0,))
         """For loader processes to see. It leaves out compiled steps."""
         self._count = self._updates = self._passes_at_step = 0
-        self._backward: BackwardPasses | None = None
+        self.backward = BackwardPasses()
+        self._follows_backward = False
         self._has_compiled_step = False
         self._is_blind = False
         register_optimizer_step_post_hook(self._see_step)
@@ -55,9 +56,10 @@ class StepWatch:
         return None if self._is_blind else self._count
 
     def work(self) -> Work:
+        """From the first call on, each step also counts the backward passes."""
         with WORK_LOCK:
-            self._backward = self._backward or BackwardPasses()
-            return Work(self.count(), self._backward.count(), self._passes_at_step, self._updates)
+            self._follows_backward = True
+            return Work(self.count(), self.backward.count(), self._passes_at_step, self._updates)
 
     def _see_step(self, optimizer: Any, *_: Any) -> None:
         if torch.compiler.is_compiling():
@@ -78,7 +80,7 @@ class StepWatch:
     def _add_step(self, *, may_be_several: bool = False) -> None:
         with WORK_LOCK:
             self._count += 1
-            if self._backward and (passes := self._backward.count()) > self._passes_at_step:
+            if self._follows_backward and (passes := self.backward.count()) > self._passes_at_step:
                 self._updates += passes - self._passes_at_step if may_be_several else 1
                 self._passes_at_step = passes
 
@@ -93,7 +95,7 @@ class BackwardPasses:
         if _is_in_backward():
             self._note()
         elif not _is_capturing():
-            with torch.inference_mode(False):
+            with WORK_LOCK, torch.inference_mode(False):
                 leaf = torch.zeros((), dtype=torch.float32, device="cpu", requires_grad=True)
                 leaf.register_hook(self._note)
                 self._own += 1
@@ -186,10 +188,6 @@ def step_watch() -> StepWatch:
 
 def count_steps() -> int | None:
     return step_watch().count()
-
-
-def see_work() -> Work:
-    return step_watch().work()
 
 
 def last_optimizer() -> object:
