@@ -214,6 +214,7 @@ def plain_steps(model, _chance):
 
 def compiled_steps(model, _chance):
     optimizer = Counting(model)
+    torch.compiler.reset()
     step = torch.compile(lambda: optimizer.step(), backend="eager")
 
     def train(batch):

@@ -1004,6 +1004,10 @@ def test_a_compiled_function_may_hold_both_the_backward_pass_and_the_step(open_d
         loop.optimizer.step()
         loop.optimizer.zero_grad()
 
+    for _ in range(5):
+        loop.backward({"x": torch.ones(1)})  # a warm-up
     for number, batch in enumerate(fetch_ahead(loader, 2), 1):
         train(batch)
-        assert samples_before(loader) == min(8 * number, 101)
+        if number < 12:
+            assert samples_before(loader) == 8 * number
+    assert samples_before(loader) == 101

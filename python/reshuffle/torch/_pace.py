@@ -7,30 +7,28 @@ See journal/bug-batches-fetched-ahead.md.
 
 import math
 from collections import Counter
-from fractions import Fraction
 
 
 class Pace:
     """Follows one stream of batches, which a wrapper may carry on from one epoch into the next.
 
+    Its `rounds` are the steps of whichever optimizer steps most often.
+
     Args:
-        earlier: The same loop's last pace, from which its usual burst is known at once.
+        earlier: The same loop's last pace, from which its habits are known at once.
     """
 
     def __init__(self, earlier: "Pace | None" = None) -> None:
-        self.taken = 0
-        self.used = 0
-        self.passes = 0
-        self.updates = 0
+        self.taken = self.used = 0
+        self.passes = self.rounds = 0
         self.is_in_lockstep = True
         """Whether work has followed each batch before the next was fetched."""
-        self._bursts: Counter[int] = earlier._bursts.copy() if earlier else Counter()
-        # The fewest backward passes and updates that a batch has had.
-        self._least: tuple[Fraction, ...] = earlier._least if earlier else ()
         self._first_burst = 0
-        # The latest burst that work has followed, where it ended, and the work since.
-        self._burst = self._burst_end = 0
-        self._work = (0, 0)
+        self._bursts: Counter[int] = earlier._bursts.copy() if earlier else Counter()
+        # How many backward passes and rounds a batch has had, at one time or another.
+        self._rates: set[tuple[float, float]] = set(earlier._rates) if earlier else set()
+        # The latest burst that work has followed, and the counts as that work began.
+        self._burst = self._taken_before = self._passes_before = self._rounds_before = 0
 
     @property
     def has_worked(self) -> bool:
@@ -38,7 +36,7 @@ class Pace:
 
     @property
     def has_new_batches(self) -> bool:
-        return self.taken > self._burst_end
+        return self.taken > self._taken_before
 
     @property
     def may_hold_batches(self) -> bool:
@@ -47,13 +45,25 @@ class Pace:
             return False
         return not self.has_worked or self._lead > 0 or (self.passes > 0 and self._first_burst > 1)
 
-    def add_work(self, passes: int, updates: int, *, is_at_end: bool, is_closed: bool) -> None:
-        """Takes in the work since the last call. An epoch's end may have cut the latest burst short."""
+    def add_work(
+        self, passes: int, rounds: int, *, is_at_end: bool, is_closed: bool, is_one_step: bool
+    ) -> None:
+        """Takes in the work since the last call.
+
+        Args:
+            is_at_end: Whether an epoch's end may have cut the latest burst short.
+            is_closed: Whether no more batches come.
+            is_one_step: Whether all backward passes since the last call came before the same steps, if any.
+        """
         if self.has_new_batches:
             self._end_burst(is_at_end)
-        self.passes, self.updates = self.passes + passes, self.updates + updates
-        self._work = (self._work[0] + passes, self._work[1] + updates)
-        self.used = max(self.used, self.taken - self._held(is_closed))
+        self.passes, self.rounds = self.passes + passes, self.rounds + rounds
+        used = (
+            self.taken - self._held(is_closed)
+            if self._bursts
+            else self._used_at_first(is_closed, is_one_step)
+        )
+        self.used = max(self.used, used)
 
     @property
     def _usual_burst(self) -> int:
@@ -63,36 +73,42 @@ class Pace:
     def _lead(self) -> int:
         return max(self._first_burst - self._usual_burst, 0) if self._bursts else 0
 
+    @property
+    def _latest_work(self) -> tuple[int, int]:
+        return self.passes - self._passes_before, self.rounds - self._rounds_before
+
     def _end_burst(self, is_at_end: bool) -> None:
-        burst = self.taken - self._burst_end
+        burst = self.taken - self._taken_before
+        # In a pass of only two bursts, one batch is what a wrapper would fetch.
+        is_a_wrappers = burst == 1 and not self._bursts and self.used < self._first_burst
         if not self.has_worked:
             self._first_burst = burst
-        else:
-            if not is_at_end or burst == self._first_burst:
-                self._bursts[burst] += 1
-            if self._bursts:
-                last = tuple(Fraction(it, min(self._burst, self._usual_burst)) for it in self._work)
-                self._least = tuple(map(min, last, self._least or last))
+        elif not is_at_end or burst == self._first_burst or is_a_wrappers:
+            self._bursts[burst] += 1
+            batches, (passes, rounds) = min(self._burst, self._usual_burst), self._latest_work
+            self._rates.add((passes / batches, rounds / batches))
         self.is_in_lockstep &= burst == 1
-        self._burst, self._burst_end, self._work = burst, self.taken, (0, 0)
+        self._burst, self._taken_before = burst, self.taken
+        self._passes_before, self._rounds_before = self.passes, self.rounds
 
     def _held(self, is_closed: bool) -> int:
-        if not self._bursts:
-            return self._held_at_first(is_closed)
-        done = min(
-            (math.ceil(it / rate) for it, rate in zip(self._work, self._least, strict=True) if rate),
-            default=1,
-        )
-        held = self._lead + min(self._burst, self._usual_burst) - max(done, 1)
+        held = self._lead + min(self._burst, self._usual_burst) - max(self._done_since_burst(), 1)
         # A wrapper hands over what it holds only once nothing more comes.
         return max(held, 0 if is_closed else self._lead)
 
-    def _held_at_first(self, is_closed: bool) -> int:
+    def _done_since_burst(self) -> int:
+        """Goes by steps if each batch has had one, unless each has had just one backward pass."""
+        (passes, rounds), (pass_rates, round_rates) = self._latest_work, zip(*self._rates, strict=True)
+        work, rate = passes, min(pass_rates)
+        if min(round_rates) and set(pass_rates) != {1}:
+            work, rate = rounds, min(round_rates)
+        return math.ceil(work / rate) if rate else 1
+
+    def _used_at_first(self, is_closed: bool, is_one_step: bool) -> int:
         """With no second burst to go by, errs towards training on a batch again."""
-        if self._first_burst == 1 or not self.passes:
-            return 0
-        if self.passes == self.taken and self.updates <= 1:
-            return 0  # it has gathered the batches of a step
+        has_gathered = self.passes == self.taken and self.rounds <= 1 and is_one_step
+        if self._first_burst == 1 or not self.passes or has_gathered:
+            return self.taken
         if not is_closed:
-            return self.taken - 1
-        return max(self.taken - (self.passes if self.passes <= self.taken else self.updates), 0)
+            return 1
+        return min(self.passes if self.passes <= self.taken and is_one_step else self.rounds, self.taken)

@@ -119,7 +119,7 @@ class Reader:
         reader = self
         while reader.before and self.pace.used <= reader.offset:
             reader = reader.before
-        return reader, self.pace.used - reader.offset
+        return reader, min(self.pace.used - reader.offset, reader.taken)
 
 
 class Readers:
@@ -219,7 +219,7 @@ class Readers:
             return False
         if self._sees_steps and not self._trainer:
             return False
-        return not (reader.has_run_out and (pace.passes or pace.updates) % pace.taken == 0)
+        return not (reader.has_run_out and (pace.passes or pace.rounds) % pace.taken == 0)
 
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
@@ -333,15 +333,14 @@ class Readers:
             self._work, passes = now, before.passes
             if now.steps != before.steps:
                 passes = max(now.passes_at_step, passes)
-                if passes > before.passes or before.passes > before.passes_at_step:
-                    self._add_work(passes - before.passes, now.updates - before.updates)
-                else:
-                    self._add_work(0, abs((now.steps or 0) - (before.steps or 0)), is_bare=True)
+                is_bare = passes == before.passes == before.passes_at_step
+                is_one_step = now.updates <= before.updates + 1
+                self._add_work(passes - before.passes, now.rounds - before.rounds, is_bare, is_one_step)
                 self._add_step()
             if now.passes > passes:
                 self._add_work(now.passes - passes, 0)
 
-    def _add_work(self, passes: int, updates: int, *, is_bare: bool = False) -> None:
+    def _add_work(self, passes: int, rounds: int, is_bare: bool = False, is_one_step: bool = True) -> None:
         """A step that `is_bare` has had no backward pass, and is itself the work on the latest batches."""
         seen: list[Pace] = []
         for it in self._readers:
@@ -354,7 +353,9 @@ class Readers:
                 it.pace.used = it.pace.taken
             elif passes or is_bare or not (self._has_backward and it.pace.has_new_batches):
                 is_at_end = it.taken == len(it.over.turns)
-                it.pace.add_work(passes, updates, is_at_end=is_at_end, is_closed=not it.is_open)
+                it.pace.add_work(
+                    passes, rounds, is_at_end=is_at_end, is_closed=not it.is_open, is_one_step=is_one_step
+                )
 
     def _add_step(self) -> None:
         read = (it for it in self._readers if it.has_read_since_step or self._has_gone_on(it))

@@ -4,6 +4,7 @@ import functools
 import gc
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Iterator
 from itertools import chain
 from typing import Any, NamedTuple
@@ -31,6 +32,8 @@ class Work(NamedTuple):
     passes_at_step: int = 0
     updates: int = 0
     """Steps, of which several with no backward pass in between count as one."""
+    rounds: int = 0
+    """Steps of the optimizer that has stepped most often between two looks."""
 
 
 class StepWatch:
@@ -41,7 +44,8 @@ class StepWatch:
         self.last_thread: threading.Thread | None = None
         self.shared_count: Shared[tuple[int]] = Shared((0,))
         """For loader processes to see. It leaves out compiled steps."""
-        self._count = self._updates = self._passes_at_step = 0
+        self._count = self._updates = self._rounds = self._passes_at_step = 0
+        self._latest_steps: Counter[int] = Counter()
         self.backward = BackwardPasses()
         self._follows_backward = False
         self._has_compiled_step = False
@@ -52,14 +56,17 @@ class StepWatch:
         """Goes up if there has been a step since the last call. None if steps cannot be seen."""
         if self._has_compiled_step:
             self._has_compiled_step = False
-            self._add_step(may_be_several=True)
+            self._add_step(None)
         return None if self._is_blind else self._count
 
     def work(self) -> Work:
         """From the first call on, each step also counts the backward passes."""
         with WORK_LOCK:
             self._follows_backward = True
-            return Work(self.count(), self.backward.count(), self._passes_at_step, self._updates)
+            steps = self.count()
+            self._rounds += max(self._latest_steps.values(), default=0)
+            self._latest_steps.clear()
+            return Work(steps, self.backward.count(), self._passes_at_step, self._updates, self._rounds)
 
     def _see_step(self, optimizer: Any, *_: Any) -> None:
         if torch.compiler.is_compiling():
@@ -75,21 +82,25 @@ class StepWatch:
         self.shared_count.set((self.shared_count.get()[0] + 1,))
         # The replays of a CUDA graph call no hooks.
         self._is_blind |= _is_capturing()
-        self._add_step()
+        self._add_step(optimizer)
 
-    def _add_step(self, *, may_be_several: bool = False) -> None:
+    def _add_step(self, optimizer: object) -> None:
+        """Compiled steps have no `optimizer`. They are seen late, so each backward pass may have had one."""
         with WORK_LOCK:
             self._count += 1
-            if self._follows_backward and (passes := self.backward.count()) > self._passes_at_step:
-                self._updates += passes - self._passes_at_step if may_be_several else 1
-                self._passes_at_step = passes
+            if not self._follows_backward:
+                return
+            seen, passes = self.backward.last_count, self.backward.count()
+            self._latest_steps[id(optimizer)] += max(passes - seen, 1) if optimizer is None else 1
+            self._updates += passes > self._passes_at_step
+            self._passes_at_step = passes
 
 
 class BackwardPasses:
     """Counts those of all threads. PyTorch has no hook for them but numbers them, so an empty one can ask."""
 
     def __init__(self) -> None:
-        self._count = self._own = 0
+        self.last_count = self._own = 0
 
     def count(self) -> int:
         if _is_in_backward():
@@ -100,10 +111,10 @@ class BackwardPasses:
                 leaf.register_hook(self._note)
                 self._own += 1
                 leaf.backward()
-        return self._count
+        return self.last_count
 
     def _note(self, *_: Any) -> None:
-        self._count = max(self._count, torch._C._current_graph_task_id() + 1 - self._own)
+        self.last_count = max(self.last_count, torch._C._current_graph_task_id() + 1 - self._own)
 
 
 def _is_in_backward() -> bool:
