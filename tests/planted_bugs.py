@@ -34,6 +34,7 @@ FIRST_SEEDS = {
     "unheard releases": 5_000_000_000,
     "capped peers": 6_000_000_000,
     "forgeries": 7_000_000_000,
+    "operators": 8_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5}
@@ -63,7 +64,7 @@ BUGS = {
         ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
     ],
     "take a slice away from trainers that have gone back to it": [
-        ("node/src/worker/epoch.rs", "held == last || (held.serial < last.serial", "held == last || (false"),
+        ("node/src/worker/epoch.rs", "held == last || follows(last)", "held == last"),
     ],
     "acknowledge before sync": [
         ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
@@ -138,8 +139,8 @@ BUGS = {
     "release before a quorum has voted": [
         (
             ELECTION,
-            "slot.votes.answered == number)",
-            "slot.votes.answered == number || self.election.is_won())",
+            "is_quorum(|slot| slot.votes.answered == number)",
+            "is_quorum(|slot| slot.votes.answered == number || self.election.is_won())",
         ),
     ],
     "forget what an earlier master proposed": [

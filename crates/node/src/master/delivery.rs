@@ -22,6 +22,9 @@ const WAIT_FOR_MANY: Duration = ms(10_000);
 /// Machines start at their own pace, and the first epoch fills the whole layout.
 const WAIT_AT_THE_START: Duration = ms(30_000);
 
+/// Senders that lack different files are taken to lack the same one too, once workers have waited this long in vain.
+const UNSERVED_FOR: Duration = ms(5000);
+
 /// The work towards one goal.
 pub struct Delivery {
     pub goal: Goal,
@@ -36,6 +39,8 @@ pub struct Delivery {
     problems: BTreeMap<LinkId, Option<String>>,
     /// What senders are told with their segments. Once set it stays, or they would lose their work at each change.
     skips_unreadable: bool,
+    /// While every sender lacks a file: when workers last got anything.
+    last_served: Option<Served>,
     /// Runs while the stream is held up by only a few workers.
     pub lagging: Stopwatch,
     /// Runs while a worker that missed much of the stream waits to hear what to do.
@@ -46,6 +51,14 @@ pub struct Delivery {
     pub stalled_since: Option<(Time, u64)>,
     /// Likewise, while every worker that lacks samples has next to no room.
     pub cramped_since: Option<(Time, u64)>,
+}
+
+struct Served {
+    at: Time,
+    /// Over all members: the samples of their coming slices, and all bytes.
+    held: (u64, u64),
+    /// How long their trainers' reads had waited.
+    read_wait_s: f64,
 }
 
 impl Delivery {
@@ -61,6 +74,7 @@ impl Delivery {
             over_at,
             problems: BTreeMap::new(),
             skips_unreadable: false,
+            last_served: None,
             lagging,
             undecided,
             late,
@@ -90,6 +104,7 @@ impl Master {
     /// Hands senders the segments that workers have room for, and notes when the stream is over.
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
+        self.watch_partial_senders(now, goal);
         if goal.stream == Stream::Exchange {
             return self.watch_exchange(now, goal, out);
         }
@@ -161,6 +176,40 @@ impl Master {
         let reports = self.senders().map(|(_, report)| report);
         let blocked = reports.filter(|report| report.is_blocked).map(|report| &report.problem);
         self.senders().all(|(_, report)| report.problem.is_some()) && BTreeSet::from_iter(blocked).len() > 1
+    }
+
+    /// Whether every sender lacks a file, and that stops the job. Each names only one, so only the workers can show
+    /// that together they have all.
+    pub(super) fn senders_are_blocked(&self, now: Time) -> bool {
+        let waits_in_vain = |delivery: &Delivery| {
+            let Some(served) = &delivery.last_served else { return false };
+            let is_late = |slot: &WorkerSlot| {
+                let has_asked = self.requested(slot).is_some() && now >= slot.asked_at + UNSERVED_FOR;
+                has_asked && !slot.is_ready(delivery.goal.id)
+            };
+            let reads_are_late = self.all_read_waits_s() >= served.read_wait_s + UNSERVED_FOR.as_secs_f64();
+            now >= served.at + UNSERVED_FOR
+                && (reads_are_late || self.members().any(|(_, slot)| is_late(slot)))
+        };
+        self.senders().all(|(_, report)| report.is_blocked)
+            && (!self.senders_lack_different_files() || self.delivery.as_ref().is_none_or(waits_in_vain))
+    }
+
+    fn all_read_waits_s(&self) -> f64 {
+        self.members().map(|(_, slot)| self.read_wait_s(slot)).sum()
+    }
+
+    fn watch_partial_senders(&mut self, now: Time, goal: Goal) {
+        let served = self.senders_lack_different_files().then(|| {
+            let bytes = self.members().filter_map(|(_, slot)| Some(slot.report.as_ref()?.disk_used_bytes));
+            let held = (self.exchange_progress(goal).0, bytes.fold(0, u64::wrapping_add));
+            Served { at: now, held, read_wait_s: self.all_read_waits_s() }
+        });
+        if let Some(Delivery { last_served, .. }) = &mut self.delivery
+            && last_served.as_ref().map(|it| it.held) != served.as_ref().map(|it| it.held)
+        {
+            *last_served = served;
+        }
     }
 
     /// Takes back the unsent segments of the chosen senders, which drop them on being told the goal again.

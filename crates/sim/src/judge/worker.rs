@@ -13,7 +13,7 @@ use reshuffle_wire::{
     control::{
         Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Roster, Term, ToMaster, WorkerReport,
     },
-    local::{Entry, Lease, Refusal, Request, Response, SliceHeader},
+    local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
     peer::ToPeer,
     relay::{FromRelay, ToRelay},
@@ -86,6 +86,8 @@ struct Knowledge {
     waiting: BTreeMap<End, (u16, Wish)>,
     /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
     contested: BTreeSet<End>,
+    /// Those that have waited for a released slice which all ranks had given up.
+    too_late: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -339,6 +341,9 @@ impl WorkerWatch {
     }
 
     pub fn asked(&mut self, at: End, request: Request, slices: &mut Slices) -> Verdict {
+        if let Request::Holding(holding) = request {
+            return self.heard_holding(holding, slices);
+        }
         let for_training =
             self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
         let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
@@ -352,22 +357,27 @@ impl WorkerWatch {
         let known = &mut self.process;
         known.waiting.remove(&at);
         known.contested.remove(&at);
+        known.too_late.remove(&at);
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
             let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
             known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
             known.waiting.insert(at, (rank.index, wish));
         }
         known.follow_the_ranks(self.setup.ranks);
-        let read = lease_of(&request).and_then(|lease| self.leases.get(&lease));
         known.requests.insert(at, (request, 0));
-        if let Some(read) =
-            read.filter(|&read| !known.knows_its_readers && Some(read) != known.release.as_ref())
-        {
-            let samples = slices.of(&read.portion(), &read.members, &self.name)?;
-            known.held_over = Some((read.clone(), slices.corpus.bytes_of(&*samples)));
-            self.set_budget(true, slices)?;
-        }
         Ok(())
+    }
+
+    /// Only a trainer's own word lets a new process serve an earlier slice than the last release's.
+    fn heard_holding(&mut self, holding: Holding, slices: &mut Slices) -> Verdict {
+        let (known, Holding { release, has_left, .. }) = (&mut self.process, holding);
+        let is_later = known.held_over.as_ref().is_some_and(|(held, _)| held.serial < release.serial);
+        if has_left || (known.knows_its_readers && !is_later) || Some(&release) == known.release.as_ref() {
+            return Ok(());
+        }
+        let samples = slices.of(&release.portion(), &release.members, &self.name)?;
+        known.held_over = Some((release, slices.corpus.bytes_of(&*samples)));
+        self.set_budget(true, slices)
     }
 
     pub fn trainer_left(&mut self, at: End) {
@@ -452,6 +462,7 @@ impl WorkerWatch {
             }
             (Response::Refused(Refusal::Expired), Request::Epoch { .. })
                 if known.contested.contains(&from)
+                    && known.too_late.contains(&from)
                     && wish_of(&request).is_some_and(|it| !known.meets(&it, name)) =>
             {
                 self.process.waiting.remove(&from);
@@ -474,7 +485,10 @@ impl WorkerWatch {
         };
         ensure!(was_asked_for, "promise 1: {name} answered {request:?} with {release:?}");
         ensure!(
-            wish_of(request).is_none() || self.disk.has_saved(release) || self.disk.has_saved(&known.release),
+            wish_of(request).is_none()
+                || self.disk.has_failed
+                || self.disk.has_saved(release)
+                || self.disk.has_saved(&known.release),
             "promise 4: {name} hands over {release:?}, which a crash would make it forget"
         );
         ensure!(
@@ -616,9 +630,15 @@ impl Knowledge {
     /// Trainers have left a slice once all have asked for another.
     fn follow_the_ranks(&mut self, ranks: u16) {
         let is_left = |release: &Release| self.all_ranks(ranks, |wish| !self.is_met_by(wish, release));
+        let given_up =
+            self.release.iter().chain(self.held_over.iter().map(|it| &it.0)).filter(|it| is_left(it));
+        let too_late =
+            self.waiting.iter().filter(|(_, (_, wish))| given_up.clone().any(|it| self.is_met_by(wish, it)));
+        let too_late = Vec::from_iter(too_late.map(|(&end, _)| end));
         if self.handed_over.as_ref().is_some_and(is_left) {
             self.handed_over = None;
         }
+        self.too_late.extend(too_late);
         let is_left = |held: &Release| {
             self.asks.values().filter(|wish| !self.is_met_by(wish, held)).count() == usize::from(ranks)
         };
