@@ -18,7 +18,7 @@ A wrapper holds as many batches as its first burst is longer than the usual one.
 
 A thread that fetches ahead has no such order, so `state_dict` raises and names the remedy. It does not if the thread has never been ahead, or if the pass is over and each batch has had the same number of backward passes.
 
-Before the first backward pass, a living optimizer shows that the loop will step. A whole pass with no backward pass is an evaluation if it ran under `no_grad` or on the epoch just trained on, and nothing of it waits.
+Before the first step, a living optimizer whose weights have not changed shows that the loop will step. A whole pass with no backward pass is an evaluation if it ran under `no_grad` or on the epoch just trained on, and nothing of it waits.
 
 Two other ways were weighed. Comparing the batches between steps fails when a `GradScaler` skips the first ones. Autograd's count of nodes needs no empty pass, but also rises when a loss is scaled after the next fetch.
 
@@ -38,8 +38,10 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 | a first step of two backward passes on one batch, with another held | a step on two gathered batches |
 | a loop that passes over its first batch | a wrapper that holds one |
 | a wrapper in a loop with no backward pass and no step | a loop with no wrapper |
+| updates by hand beside an idle optimizer of other weights | accumulation for ZeRO's first step, whose optimizer has copies with no gradients |
 
 Until there is a second burst to go by, other first steps on several batches count as one batch, so that a resume repeats the rest and skips none.
+And a pass with only one or two bursts shows too little of the rate of work, if that varies from batch to batch.
 Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
 and `torch.compile` crashed on it.
 

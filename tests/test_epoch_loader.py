@@ -684,6 +684,16 @@ def test_parameters_whose_values_cannot_be_read_do_not_disturb_the_position(open
     assert rest_after(loader.state_dict(), open_dataset) == order
 
 
+def test_a_position_awaits_the_first_step_of_an_optimizer_on_copies_of_the_weights(open_dataset, order):
+    """As under DeepSpeed's ZeRO, whose copies have gradients only during a step."""
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    _optimizer = torch.optim.SGD([it.detach().clone() for it in model.parameters()])
+    for batch in islice(loader, 7):
+        model(**batch)["loss"].backward()
+        state = loader.state_dict()
+    assert rest_after(state, open_dataset) == order
+
+
 def test_a_step_after_a_peek_is_not_taken_for_an_update_by_hand(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     optimizer = torch.optim.SGD(model.parameters())
@@ -1011,3 +1021,20 @@ def test_a_compiled_function_may_hold_both_the_backward_pass_and_the_step(open_d
         if number < 12:
             assert samples_before(loader) == 8 * number
     assert samples_before(loader) == 101
+
+
+def update_by_hand_beside_an_optimizer_of_other_weights(open_dataset, batches):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    _optimizer = torch.optim.SGD(Model().parameters())
+    for batch in islice(loader, batches):
+        model(**batch)["loss"].backward()
+        model.weight.data -= model.weight.grad
+    return samples_before(loader)
+
+
+def test_a_position_follows_updates_by_hand_beside_an_optimizer_of_other_weights(open_dataset):
+    assert update_by_hand_beside_an_optimizer_of_other_weights(open_dataset, 5) == 40
+
+
+def test_an_optimizer_of_other_weights_holds_a_position_back_only_within_an_epoch(open_dataset):
+    assert update_by_hand_beside_an_optimizer_of_other_weights(open_dataset, None) == 101

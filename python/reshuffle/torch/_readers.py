@@ -194,6 +194,10 @@ class Readers:
         reader = self._guess_trainer()
         if reader is None or self._awaits_work(reader):
             return None
+        # An optimizer on copies of the weights, as under ZeRO, shows no gradients before its first step.
+        may_step = self._is_paced() and not reader.has_run_out
+        if may_step and self._first_step and self._first_step.has_optimizer():
+            return None
         # Updates by hand follow their backward pass at once.
         reader, batches = reader.in_use() if self._is_paced() else (reader, reader.taken)
         return reader.over.position_after(max(batches - accumulating, 0))
