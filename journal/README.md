@@ -104,6 +104,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
 - [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
 - [Runs of the check of promises](runs-of-the-promise-check.md): what it found, by commit
+- [Searching new ground](searching-new-ground.md): mixed versions, an etcd of three, files that change, bad web servers, newer Pythons
 - [Fuzzing with recorded runs](fuzzing-with-recorded-runs.md): hostile bytes
 - [Checks that had been loosened](checks-that-had-been-loosened.md): tests that had been made to fit
 - [One build, and tests side by side](one-build-and-parallel-tests.md): keeping `make test` short
@@ -120,6 +121,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
+- [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
+- [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -208,6 +211,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)
 - [Room that was not reserved](bug-room-that-was-not-reserved.md)

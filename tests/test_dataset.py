@@ -3,7 +3,9 @@
 import copy
 import itertools
 import tracemalloc
+import warnings
 from collections import Counter
+from pathlib import Path
 
 import pytest
 import torch.distributed as dist
@@ -37,8 +39,9 @@ def key_and_size(key, sample):
         {"num_workers": 2, "multiprocessing_context": "fork"},
         {"num_workers": 2, "multiprocessing_context": "fork", "persistent_workers": True},
         {"num_workers": 1, "multiprocessing_context": "spawn", "persistent_workers": True},
+        {"num_workers": 1, "multiprocessing_context": "forkserver", "persistent_workers": True},
     ],
-    ids=["inline", "fork", "fork-persistent", "spawn-persistent"],
+    ids=["inline", "fork", "fork-persistent", "spawn-persistent", "forkserver-persistent"],
 )
 def test_a_loader_follows_set_epoch(up, corpus, options):
     dataset = dataset_on(up(1), transform=key_and_size)
@@ -220,6 +223,25 @@ def expect_equal_steps(rank, socket):
 def test_the_process_group_tells_which_ranks_share_a_worker(up, tmp_path):
     cluster = up(2)
     run_group(tmp_path, expect_equal_steps, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+
+
+def record_samples(rank, socket):
+    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        dataset.set_epoch(0)
+    Path(socket).with_name(f"rank{rank}").write_text("".join(f"{key}\n" for key, _ in dataset))
+
+
+def test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each(up, corpus, tmp_path):
+    """The case trainers/unequal_ranks_repeat_many_samples."""
+    cluster = up(2)
+    sockets = [cluster.socket(name) for name in ("w0", "w1", "w1")]
+    run_group(tmp_path, record_samples, sockets)
+    records = (Path(socket).with_name(f"rank{rank}").read_text() for rank, socket in enumerate(sockets))
+    keys = "".join(records).splitlines()
+    assert set(keys) == set(corpus)
+    assert len(keys) <= len(corpus) + len(sockets)
 
 
 def read_as_one_of_two(rank, rendezvous, dataset):

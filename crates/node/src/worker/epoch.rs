@@ -4,7 +4,7 @@
 //! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
 //!
 //! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
-//! them: they keep the one [`InHand`] until all have asked for another.
+//! them: they keep the one [`InHand`] until all have asked for another. After a restart they say which that is.
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
@@ -17,7 +17,7 @@ use reshuffle_wire::{
 use twox_hash::XxHash3_64;
 
 use super::{
-    cache::{DiskPlanInput, Readable, SampleCache},
+    cache::{DiskPlanInput, Mode, Readable, SampleCache},
     tasks::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
@@ -37,12 +37,11 @@ pub struct EpochState {
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
-    /// All local ranks have asked for another since the last release, so the next may come whatever they say now.
-    has_asked: bool,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
-    /// What the cache is, or is about to be, planned for. Absent until a master has spoken, since what the disk
-    /// remembers may be long out of date.
+    /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
+    is_directed: bool,
+    /// What the cache is, or is about to be, planned for.
     target: Option<Target>,
     phase: Phase,
     /// Since the plan that the cache follows.
@@ -75,15 +74,11 @@ enum Phase {
 enum InHand {
     /// They have none, or all have asked for another.
     Nothing,
-    /// The record says that they had gone back to it, and none has been heard from since this process began.
-    Perhaps(Release),
+    /// None has been heard from since this process began. They have left the slices of all releases before this.
+    Unknown {
+        oldest_serial: u64,
+    },
     Reading(Release),
-}
-
-impl InHand {
-    fn release(&self) -> Option<&Release> {
-        if let Self::Perhaps(release) | Self::Reading(release) = self { Some(release) } else { None }
-    }
 }
 
 /// This worker's slice of the release that trainers may read.
@@ -104,13 +99,13 @@ impl EpochState {
             name,
             disk,
             memory,
-            in_hand: InHand::Nothing,
-            has_asked: false,
+            in_hand: InHand::Unknown { oldest_serial: 0 },
             job,
             seal: None,
             awaits_save: true,
             earlier_release: None,
             goal: None,
+            is_directed: false,
             target: None,
             phase: Phase::InEffect,
             has_new_release: false,
@@ -124,16 +119,47 @@ impl EpochState {
         }
     }
 
-    /// For the worker's record: the release that trainers have gone back to. Only that outlasts a later release
-    /// after a restart. Any other may be from an old disk, and trainers may have left it long ago.
-    pub fn held_over(&self) -> Option<&Release> {
-        self.in_hand.release().filter(|release| self.has_asked || release.serial != self.job.serial())
+    /// Trainers have left the slices of all earlier releases, for good.
+    pub fn oldest_serial(&self) -> u64 {
+        match &self.in_hand {
+            InHand::Unknown { oldest_serial } => *oldest_serial,
+            InHand::Nothing => self.job.serial(),
+            InHand::Reading(release) => release.serial,
+        }
     }
 
-    pub fn restore_held_over(&mut self, release: Option<Release>) {
-        if let Some(release) = release {
-            (self.in_hand, self.has_asked) = (InHand::Perhaps(release), true);
+    pub fn knows_its_readers(&self) -> bool {
+        !matches!(self.in_hand, InHand::Unknown { .. })
+    }
+
+    /// Whether trainers may have an earlier slice than the last release's, and have yet to say so.
+    pub fn is_unsure(&self) -> bool {
+        !self.knows_its_readers() && self.oldest_serial() < self.job.serial() && self.leased().is_some()
+    }
+
+    pub fn rule_out_slices_before(&mut self, serial: u64) {
+        let oldest_serial = serial.min(self.job.serial());
+        if oldest_serial > self.oldest_serial() {
+            self.set_in_hand(InHand::Unknown { oldest_serial });
         }
+    }
+
+    /// A trainer was handed this by an earlier process, and has asked for no other.
+    pub fn restore_in_hand(&mut self, release: &Release) {
+        let is_overruled = self.job.roster.launch.overrules(release) && release.serial < self.job.serial();
+        if !self.knows_its_readers()
+            && release.serial == self.oldest_serial()
+            && self.may_keep(release)
+            && !is_overruled
+        {
+            self.set_in_hand(InHand::Reading(release.clone()));
+        }
+    }
+
+    /// A release without this worker ends its slice, as does one of another history.
+    fn may_keep(&self, held: &Release) -> bool {
+        let follows = |last: &Release| held.serial < last.serial && last.members.contains(&self.name);
+        self.job.release.as_ref().is_some_and(|last| held == last || follows(last))
     }
 
     /// A trainer wants the slice with this lease. If it may have that, it keeps it whatever is released.
@@ -141,15 +167,17 @@ impl EpochState {
         if matches!(self.in_hand, InHand::Reading(_)) && self.leased().is_some_and(|it| it.1 == lease) {
             return;
         }
-        let mut known = self.in_hand.release().into_iter().chain(&self.job.release);
-        if let Some(release) = known.find(|it| self.lease_on(it) == Some(lease)).cloned() {
-            self.set_in_hand(InHand::Reading(release));
+        if let Some(last) = self.job.release.clone().filter(|last| self.is_lease_on(last, lease)) {
+            self.set_in_hand(InHand::Reading(last));
         }
+    }
+
+    pub fn is_lease_on(&self, release: &Release, lease: Lease) -> bool {
+        self.lease_on(release) == Some(lease)
     }
 
     /// All local ranks have asked for another.
     pub fn let_go_of_the_slice(&mut self) {
-        self.has_asked = true;
         self.set_in_hand(InHand::Nothing);
     }
 
@@ -167,7 +195,7 @@ impl EpochState {
 
     /// Whether trainers read another slice than that of the last release.
     pub fn is_behind(&self) -> bool {
-        let releases = self.held_over().and(self.readable()).zip(self.job.release.as_ref());
+        let releases = self.readable().zip(self.job.release.as_ref());
         releases
             .is_some_and(|(read, last)| (read.portion(), &read.members) != (last.portion(), &last.members))
     }
@@ -178,7 +206,19 @@ impl EpochState {
     }
 
     pub fn is_directed(&self) -> bool {
-        self.target.is_some()
+        self.is_directed
+    }
+
+    /// For a file that is longer than `--disk` while no master speaks. A wrong guess at what to keep costs only fetches.
+    pub fn aim_by_the_record(&mut self) {
+        if self.target.is_none() {
+            self.aim(false);
+            self.phase = Phase::Due;
+        }
+    }
+
+    pub fn cache_mode(&self) -> Mode {
+        if matches!(self.phase, Phase::InEffect) { Mode::Run } else { Mode::Drain }
     }
 
     /// Whether the cache has caught up with the master's last directive, which may have called for no plan at all.
@@ -277,33 +317,30 @@ impl EpochState {
             let is_void = roster.generation != self.job.roster.generation && release.is_none();
             if is_void || roster.launch != self.job.roster.launch {
                 self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
-                self.in_hand = InHand::Nothing;
+                if self.knows_its_readers() {
+                    self.in_hand = InHand::Nothing;
+                }
             }
             self.job.roster = roster;
         }
         let known = self.job.release.clone();
         self.job.apply_release(release);
         if self.job.release != known {
-            self.has_asked = false;
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
-        // A release without this worker ends its slice, as does one of another history.
-        let follows = |held: &Release, last: &Release| {
-            held == last || (held.serial < last.serial && last.members.contains(&self.name))
-        };
-        if !self
-            .in_hand
-            .release()
-            .zip(self.job.release.as_ref())
-            .is_some_and(|(held, last)| follows(held, last))
-        {
-            self.in_hand = InHand::Nothing;
+        match &self.in_hand {
+            InHand::Reading(held) if !self.may_keep(held) => self.in_hand = InHand::Nothing,
+            &InHand::Unknown { oldest_serial } => {
+                self.in_hand = InHand::Unknown { oldest_serial: oldest_serial.min(self.job.serial()) }
+            }
+            _ => {}
         }
         self.goal = goal.filter(Goal::is_reachable);
         if let Some((coming, goal)) = coming.zip(self.goal) {
             self.job.set_coming(coming);
             self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
         }
+        self.is_directed = true;
         self.aim(must_plan_anew);
     }
 
@@ -434,7 +471,9 @@ impl EpochState {
             Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
-                budget = budget.at_least(cache.store().capacity_bytes());
+                if disk.fixed_bytes().is_none() {
+                    budget = budget.at_least(cache.store().capacity_bytes());
+                }
                 Share::keeping(cache.plan().held())
             }
             Err(_) => Share::keeping(cache.plan().held()),

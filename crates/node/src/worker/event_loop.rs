@@ -16,7 +16,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    cache::{Mode, SampleCache},
+    cache::SampleCache,
     config::WorkerConfig,
     epoch::EpochState,
     job_record::{JobRecord, RecordSaver},
@@ -30,6 +30,8 @@ use super::{
 use crate::{Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink};
 
 const TICK: Duration = ms(100);
+/// How long a file that is longer than `--disk` waits for a master, who knows best what to keep.
+const WAIT_TO_SHRINK: Duration = ms(500);
 
 /// It comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
 /// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
@@ -47,6 +49,8 @@ pub struct Worker {
     /// Known from the worker's record, or else from a master's first directive.
     state: Option<EpochState>,
     storage: Storage,
+    /// See [`WAIT_TO_SHRINK`].
+    stops_waiting_at: Option<Time>,
     record: RecordSaver,
     receiver: Receiver,
     server: PeerServer,
@@ -80,10 +84,11 @@ impl Worker {
             state: record.map(|record| {
                 let mut state = EpochState::new(name.clone(), limit, memory, record.state);
                 state.seal = record.seal;
-                state.restore_held_over(record.held_over);
+                state.rule_out_slices_before(record.oldest_serial);
                 state
             }),
             storage: Storage::UNTRIED,
+            stops_waiting_at: None,
             record: RecordSaver::default(),
             receiver: Receiver::new(),
             server: PeerServer::new(),
@@ -193,6 +198,7 @@ impl Worker {
                     self.trainers.discard(lease, &positions, state, cache);
                 }
             }
+            Ok(Request::Holding(holding)) => self.trainers.note_holding(holding),
             Ok(Request::NextPage) => {
                 let is_sent = self.storage.cache().is_some_and(|cache| {
                     self.trainers.send_next_page(link, cache, out)
@@ -258,12 +264,12 @@ impl Worker {
         );
 
         let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
-        let held_over = state.held_over().cloned();
+        let oldest_serial = state.oldest_serial();
         if state.is_directed() && self.trainers.update_barrier(now, state) {
             self.receiver.expect_another_plan();
             self.needs.restart(now, state.goal_to_report_on());
         }
-        if self.trainers.discards.update_saved(now) || state.held_over() != held_over.as_ref() {
+        if self.trainers.discards.update_saved(now) || state.oldest_serial() != oldest_serial {
             self.record.note_change();
         }
         let discards = self.trainers.discards.saved();
@@ -272,12 +278,19 @@ impl Worker {
             state: state.job.clone(),
             discards: discards.clone(),
             seal: state.seal,
-            held_over: state.held_over().cloned(),
+            oldest_serial: state.oldest_serial(),
         };
         self.record.save_if_due(now, record, cache.store(), pool);
-        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref(), state.held_over());
+        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
         if !state.is_directed() {
-            return None;
+            let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
+            if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {
+                return None;
+            }
+            state.aim_by_the_record();
+            state.plan_if_due(pool);
+            state.apply_plan(now, cache);
+            return cache.poll(now, state.cache_mode(), pool);
         }
 
         state.plan_if_due(pool);
@@ -292,7 +305,7 @@ impl Worker {
         let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
-        let mode = if state.is_in_effect() { Mode::Run } else { Mode::Drain };
+        let mode = state.cache_mode();
         cache.poll(now, mode, pool);
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
