@@ -121,6 +121,8 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
+- [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
+- [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -240,5 +242,6 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A spare above the disk](bug-a-spare-above-the-disk.md)
 - [Warnings that never came](bug-warnings-that-never-came.md)
 - [A forecast that stopped early](bug-a-forecast-that-stopped-early.md)
+- [A forecast for large samples](bug-a-forecast-for-large-samples.md)
 - [Tiny rows cost over half](bug-tiny-rows-over-half.md)
 - [Heavy tails cost over half](bug-heavy-tails-over-half.md)

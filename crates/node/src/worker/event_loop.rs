@@ -39,8 +39,6 @@ pub struct Worker {
     name: String,
     launch: Option<LaunchId>,
     disk: DiskLimit,
-    /// As the last master said.
-    has_peers: bool,
     memory: Memory,
     fresh_store_identity: u64,
     trust_hashes_for: Duration,
@@ -91,7 +89,6 @@ impl Worker {
                 state.rule_out_slices_before(record.oldest_serial);
                 state
             }),
-            has_peers: false,
             storage: Storage::UNTRIED,
             stops_waiting_at: None,
             record: RecordSaver::default(),
@@ -112,7 +109,6 @@ impl Worker {
         match order {
             Order::Welcome { spec, link } => {
                 self.receiver.transport.configure(&link, &self.name, out);
-                self.has_peers = link.peers.is_some();
                 if let Some(settings) = link.peers {
                     self.receiver.peers.configure(settings);
                     self.server.configure(settings, out);
@@ -161,7 +157,6 @@ impl Worker {
             self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
         }
         let Some(state) = &mut self.state else { return };
-        state.has_peers = self.has_peers;
         let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();

@@ -1,0 +1,97 @@
+//! Room for groups that come stripe by stripe.
+//!
+//! Such a group takes the room of what it brings with its first stripe, and needs its side information until its last.
+//! Senders encode many at once, so a disk that had room for them only in turn would lose samples by chance. A worker
+//! therefore does without some side information from the start. That costs its group one more packet, which all who
+//! lack share, so all begin with the stream's last groups. See journal/bug-a-forecast-for-large-samples.md.
+
+use std::collections::VecDeque;
+
+use super::{accounts::DiskPlan, entry::Place};
+use crate::{Arrival, MAX_PAYLOAD_BYTES, SampleId};
+
+/// About the most receivers that the groups in flight have together.
+const RECEIVERS_IN_FLIGHT: u64 = 384;
+/// The last ring of a lane has up to five samples.
+const MOST_PACKETS: u64 = 4;
+
+impl DiskPlan {
+    /// Settles what stays, so that nothing has to make way in the middle of the stream, however its stripes interleave.
+    /// The layout has no room for the held samples that are `beyond_limit`.
+    pub(super) fn leave_room_for_stripes(&mut self, limit: u64, beyond_limit: Vec<SampleId>) {
+        if !self.awaits_stripes() {
+            return;
+        }
+        for sample in beyond_limit {
+            self.update(sample, |entry| entry.place = Place::None);
+        }
+        let (forgone, peak_bytes) = self.side_information_in_the_way(limit);
+        for sample in forgone {
+            self.update(sample, |entry| entry.is_forgone = true);
+        }
+        let mut room = limit.saturating_sub(peak_bytes);
+        for sample in self.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
+            match room.checked_sub(self.most_bytes(sample)) {
+                Some(left) => room = left,
+                None => self.update(sample, |entry| entry.place = Place::None),
+            }
+        }
+    }
+
+    /// What must go for the stream to keep to the `limit`, and the most that the disk then holds.
+    fn side_information_in_the_way(&self, limit: u64) -> (Vec<SampleId>, u64) {
+        let size = |sample| self.most_bytes(sample);
+        let is_only_side = |it| self.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
+        let share = u64::from(self.slice_samples) * RECEIVERS_IN_FLIGHT / u64::from(self.sizes.samples());
+        let at_once = 2 + share as usize;
+
+        // Side information, each with the number of the arrival that finds it gone.
+        let mut side = VecDeque::new();
+        for (number, arrival) in self.awaited_arrivals().enumerate() {
+            side.extend(
+                arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (number + at_once, it)),
+            );
+        }
+        let kept = self.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
+        let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
+        let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
+        for (number, arrival) in self.awaited_arrivals().enumerate() {
+            while let Some((_, sample)) = side.pop_front_if(|it| it.0 <= number) {
+                bytes -= size(sample);
+            }
+            bytes += arrival.wants.iter().filter(|&&it| self.awaits(it)).map(|&it| size(it)).sum::<u64>();
+            while bytes > limit
+                && let Some((_, sample)) = side.pop_back()
+            {
+                bytes -= size(sample);
+                forgone.push(sample);
+            }
+            peak_bytes = bytes.max(peak_bytes);
+        }
+        (forgone, peak_bytes)
+    }
+
+    /// Whether the stream does without it. Its room may then be taken at any time, so nothing should be decoded with it.
+    pub fn is_forgone(&self, sample: SampleId) -> bool {
+        self.is(sample, |entry| entry.is_forgone)
+    }
+
+    pub(super) fn awaits_stripes(&self) -> bool {
+        self.may_have_stripes() && self.awaited_arrivals().any(|arrival| self.is_striped(arrival))
+    }
+
+    /// Saves most jobs a look at every group.
+    pub(super) fn may_have_stripes(&self) -> bool {
+        self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
+    }
+
+    pub(super) fn is_striped(&self, Arrival { wants, uses, .. }: &Arrival) -> bool {
+        let packets = wants.len() as u64;
+        wants.iter().chain(uses).any(|&it| self.most_bytes(it).saturating_mul(packets) > MAX_PAYLOAD_BYTES)
+    }
+
+    fn most_bytes(&self, sample: SampleId) -> u64 {
+        let held = self.entries.get(sample).filter(|entry| entry.held);
+        held.map_or(self.sizes.bounds(sample).1, |entry| entry.size)
+    }
+}
