@@ -1,7 +1,7 @@
 use reshuffle_sim::{
     FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED,
-    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED,
-    FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED,
+    FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -46,6 +46,13 @@ fn no_forgery_changes_what_is_released() {
 #[test]
 fn the_promises_hold_while_an_operator_keeps_changing_the_members() {
     faults_of_passing(FIRST_OPERATOR_SEED..FIRST_OPERATOR_SEED + 50);
+}
+
+#[test]
+fn replaced_workers_that_wake_elect_nobody() {
+    assert!(
+        faults_of_passing(FIRST_REPLACEMENT_SEED..FIRST_REPLACEMENT_SEED + 30).contains(&Fault::WakeReplaced)
+    );
 }
 
 #[test]

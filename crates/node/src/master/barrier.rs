@@ -41,12 +41,15 @@ impl Master {
         if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.is_up_to_date(now)) {
             return;
         }
+        if self.members().any(|(_, slot)| slot.kept_for.is_some()) {
+            return;
+        }
         let is_early = !self.members().all(|(_, slot)| slot.is_ready(goal.id));
         if is_early && !self.may_start_early(goal) {
             return;
         }
         // The poll must go out at once, while all that is still so.
-        if !self.hears_quorum(now) {
+        if !self.hears_quorum(now) || !self.introduce_joiners() {
             return;
         }
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);

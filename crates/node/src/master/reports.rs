@@ -189,6 +189,7 @@ impl Master {
         }
         for (name, slot) in &mut self.workers {
             slot.backlog_until.take_if(|until| now >= *until);
+            slot.kept_for.take_if(|(_, until)| now >= *until);
             if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
                 slot.noted_silent = true;
                 self.record.note(now, format!("worker {name} fell silent"));
@@ -202,6 +203,9 @@ impl Master {
         for slot in self.workers.values_mut() {
             slot.heard_at = (slot.heard_at + (now - self.decided_at)).min(now);
             slot.expect_backlog(now);
+            if let Some((_, until)) = &mut slot.kept_for {
+                *until += now - self.decided_at;
+            }
         }
         for node in self.nodes.values_mut() {
             node.heard_at = now;
