@@ -1038,3 +1038,18 @@ def test_a_position_follows_updates_by_hand_beside_an_optimizer_of_other_weights
 
 def test_an_optimizer_of_other_weights_holds_a_position_back_only_within_an_epoch(open_dataset):
     assert update_by_hand_beside_an_optimizer_of_other_weights(open_dataset, None) == 101
+
+
+@pytest.mark.parametrize("accumulation", [1, 3])
+@pytest.mark.parametrize("wrap", WRAPPERS.values(), ids=WRAPPERS)
+def test_accelerates_position_is_exact_under_a_wrapper_that_fetches_ahead(open_dataset, wrap, accumulation):
+    loader, loop, stepped_on = accelerated(DataLoader(open_dataset(), 8)), Loop(), 0
+    accelerator = loader._accelerator
+    accelerator.gradient_accumulation_steps = accumulation
+    loop.optimizer = accelerator.prepare(loop.optimizer)
+    for batch in (batch for _ in range(EPOCHS) for batch in wrap(loader)):
+        with accelerator.accumulate(loop.model):
+            loop.train(batch)
+        if accelerator.sync_gradients:
+            stepped_on = len(loop.model.trained_on)
+        assert samples_before(loader) == stepped_on
