@@ -471,7 +471,7 @@ impl EpochState {
             Ok(share) if self.coming().is_some() => share,
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
-                if disk.fixed_bytes().is_none() {
+                if self.disk.fixed_bytes().is_none() {
                     budget = budget.at_least(cache.store().capacity_bytes());
                 }
                 Share::keeping(cache.plan().held())
