@@ -122,7 +122,13 @@ def test_a_worker_has_no_port_and_no_thread_for_metrics_unless_asked(up):
     cluster = up(2)
     cluster.epoch(0)
     assert cluster.nodes["w0"]["metrics"] is None
-    threads = [path.read_text() for path in Path(f"/proc/{cluster.nodes['w0']['pid']}/task").glob("*/comm")]
+
+    def named_threads():
+        """A thread has the program's name until it first runs, which on a busy machine takes a while."""
+        names = [path.read_text() for path in Path(f"/proc/{cluster.nodes['w0']['pid']}/task").glob("*/comm")]
+        return names.count("reshuffle\n") == 1 and names
+
+    threads = wait_until(named_threads, "each thread has named itself")
     assert [name for name in threads if name != "disk\n"] == ["reshuffle\n"]
 
 
