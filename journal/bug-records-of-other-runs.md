@@ -8,10 +8,17 @@
 that has a release. The roster keeps a digest of the job's first members, and a blank master takes a copy only if its `--workers` are those, the present members or the released ones, or if most of
 its workers bring that run.
 
-**Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A leftover with the same `--workers` is still resumed: it cannot be told from a job that has lost its other disks.
-To wait for the other given workers does not help. A job that has shrunk to one worker shows a blank standby just that, the others never come, and the standby must take over by itself.
+A leftover that began with the same `--workers` was still resumed, with its evictions, since a job that has lost its record and its other disks looks the same. Now the master asks. It takes such a copy by itself only
+if that has just the given members, so that every slice is a new job's; or if the worker has run throughout; or if most of its workers bring that run. Otherwise it turns the worker away, begins no job either, and `status` says to empty the folder or
+give `keep --force`.
+
+**What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
+`a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.
+
+**Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A job that has shrunk to half or less takes a command if its record is lost and all its workers restart.
 
 **Tests.** In `tests/test_two_masters.py`: `test_a_standby_with_the_record_of_a_longer_run_lures_no_worker`, `test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job` and
-`test_a_new_job_does_not_take_its_members_from_a_leftover_folder`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.
+`test_a_new_job_does_not_take_its_members_from_a_leftover_folder`, and `test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word`.
+In `crates/node/tests/quorums.rs`: `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.
 
 **Cases.** `masters/standby_with_an_old_record`, `masters/standby_of_another_run_lures`, `masters/folder_of_a_failed_launch`, `masters/leftover_folder_sets_members`.

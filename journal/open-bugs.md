@@ -21,13 +21,12 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `masters/lost_worker_takes_an_operator` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
-| `masters/everything_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
+| `test_a_lost_worker_is_evicted_after_the_others_have_restarted` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
+| `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers` | It [cannot be told from a job that has lost its other disks](bug-records-of-other-runs.md). |
+| `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
-| `a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery` | Disks of 0.1.0 must resume, so [a blank master believes an unsealed copy](bug-forged-records.md) until its first election. |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 
 ## A worker, its disk and the corpus
@@ -40,12 +39,8 @@ This page leads from a case or test to its cause. Bugs whose own entry names the
 
 | case or test | cause |
 |---|---|
-| `shuffle/first_epoch` | Disks start empty, so every byte must cross the link once. No fix is possible. |
-| `shuffle/samples_of_several_slices` | A sample that the disks have no room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md). |
-| `shuffle/rows_below_their_labels` | [Ids, keys and framing](bug-tiny-rows-over-half.md) outweigh the rows. |
-| `shuffle/kept_spare_above_the_disk` | [The spare fixes the slices](bug-a-spare-above-the-disk.md), so a job that has begun cannot take a smaller one. |
-| `shuffle/structured_over_half` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
-
-## Suspected, and still without a test
-
-- A Parquet file that lies alike in its footer, a page's header and a delta run can probably reserve gigabytes.
+| `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
+| `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
+| `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
+| `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
+| `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |

@@ -13,11 +13,16 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 
 /// Several times as long as a worker takes to try again.
 const CONTESTED_FOR: Duration = ms(3000);
+/// Time enough for a supervisor to restart a worker.
+const NAME_IS_KEPT_FOR: Duration = ms(10_000);
 pub const CONTESTED: &str =
     "a second process, whose disk has served this job, claims this name; stop the wrong one";
 
 impl Master {
     /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
+    ///
+    /// A holder that was once turned away has only stood in, so it makes way for one that has served the job. So
+    /// does any holder for the folder that the name is [kept for](WorkerSlot::kept_for).
     pub(super) fn admit_or_challenge(
         &mut self,
         now: Time,
@@ -25,14 +30,19 @@ impl Master {
         applicant: Applicant,
         out: &mut Outbox,
     ) {
-        let slot = self.workers.get(&applicant.name);
-        if slot.is_some_and(|slot| slot.link.is_some() && slot.incarnation != Some(applicant.incarnation)) {
-            self.challenge(&applicant.name, link, out);
-            self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
-            self.on_challenger_message(now, link);
-        } else {
-            self.admit(now, link, applicant, out);
+        let Some(slot) = self.workers.get(&applicant.name) else {
+            return self.admit(now, link, applicant, out);
+        };
+        let is_holder = slot.incarnation == Some(applicant.incarnation)
+            && slot.folder_secret == Some(applicant.folder_secret);
+        let comes_back = slot.kept_for.is_some_and(|(secret, _)| secret == applicant.folder_secret)
+            || applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
+        if is_holder || comes_back || slot.link.is_none() {
+            return self.admit(now, link, applicant, out);
         }
+        self.challenge(&applicant.name, link, out);
+        self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
+        self.on_challenger_message(now, link);
     }
 
     /// Asks the process that has the name to show that it lives.
@@ -53,7 +63,13 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, disk, votes, heard_at, .. } = applicant;
+        let Applicant { name, incarnation, folder_secret, disk, votes, heard_at, .. } = applicant;
+        // All workers have one key, so a newcomer may be an impostor that is quicker than a restart.
+        if let Some(slot) = self.workers.get_mut(&name).filter(|_| self.sealer.id().is_some()) {
+            let until = slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after);
+            let last = slot.folder_secret.filter(|_| slot.link.is_none()).map(|secret| (secret, until));
+            slot.kept_for = slot.kept_for.or(last).filter(|(secret, _)| *secret != folder_secret);
+        }
         if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
             self.hang_up(now, old, out);
         }
@@ -62,7 +78,7 @@ impl Master {
             self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
-        slot.contested_until = Time::ZERO;
+        (slot.folder_secret, slot.contested_until) = (Some(folder_secret), Time::ZERO);
         (slot.told, slot.votes) = (Told::nothing(now), votes);
         slot.rights = self.electorate.rights(&name);
         slot.forgive_silence(now);
@@ -93,6 +109,7 @@ impl Master {
             self.record.note(now, format!("worker {name}: {CONTESTED}"));
         }
         let line = format!("another process has the name {name} there; stop the wrong one");
+        self.order(link, Order::NameIsTaken, out);
         self.answer_and_close(now, link, Order::WrongJob(line), out);
     }
 

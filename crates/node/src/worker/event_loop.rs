@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
-use reshuffle_store::{Disk, OpenError};
+use reshuffle_store::{Disk, Header, OpenError};
 use reshuffle_wire::{
     control::{Directive, GoalId, JobState, LaunchId, Order, RoleInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
@@ -39,8 +39,6 @@ pub struct Worker {
     name: String,
     launch: Option<LaunchId>,
     disk: DiskLimit,
-    /// As the last master said.
-    has_peers: bool,
     memory: Memory,
     fresh_store_identity: u64,
     trust_hashes_for: Duration,
@@ -74,6 +72,7 @@ impl Worker {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
         let discards = record.as_ref().map(|record| record.discards.clone()).unwrap_or_default();
+        let folder_secret = Header::read(disk)?.map_or(fresh_store_identity, |header| header.identity);
         Ok(Self {
             launch: config.launch,
             disk: limit,
@@ -81,7 +80,8 @@ impl Worker {
             fresh_store_identity,
             trust_hashes_for: config.trust_hashes_for,
             pool: Watchdog::new(pool),
-            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term)),
+            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term))
+                .with_folder_secret(folder_secret),
             spec: record.as_ref().map(|record| record.state.spec.clone()),
             state: record.map(|record| {
                 let mut state = EpochState::new(name.clone(), limit, memory, record.state);
@@ -89,7 +89,6 @@ impl Worker {
                 state.rule_out_slices_before(record.oldest_serial);
                 state
             }),
-            has_peers: false,
             storage: Storage::UNTRIED,
             stops_waiting_at: None,
             record: RecordSaver::default(),
@@ -110,7 +109,6 @@ impl Worker {
         match order {
             Order::Welcome { spec, link } => {
                 self.receiver.transport.configure(&link, &self.name, out);
-                self.has_peers = link.peers.is_some();
                 if let Some(settings) = link.peers {
                     self.receiver.peers.configure(settings);
                     self.server.configure(settings, out);
@@ -159,7 +157,6 @@ impl Worker {
             self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
         }
         let Some(state) = &mut self.state else { return };
-        state.has_peers = self.has_peers;
         let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
         if directive.roster.is_some() || directive.release.is_some() || turns {
             self.record.note_change();
