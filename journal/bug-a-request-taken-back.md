@@ -38,6 +38,7 @@ one that had not, if it was the first to reach a restarted worker. And an old di
 Now each process that was handed a slice notes which, and whether it has asked for another since (`client/src/holdings.rs`). When the worker's socket is made anew it says so, before any request, and from a thread,
 since it may be busy while its loader processes read. The worker believes the latest release that any of them names (`trainers/holdings.rs`), and plans and fetches that slice like any other.
 No timer is involved: while it cannot tell, a read of an earlier slice waits, and so does a rank that has left its slice while another is unheard.
+A read also waits if its trainer has a later release than the master knows of, as when a wiped worker first meets a master that has been superseded.
 
 The record no longer names a slice, and no hand-over waits for that. It keeps one number, the oldest release that trainers may still have. An old copy of that is only less exact, and never wrong. It spares most
 restarts the wait, and keeps a notebook that once looked at a slice from bringing it back. The trainers' word also tells a restarted worker how many ranks have the slice.

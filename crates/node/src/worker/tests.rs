@@ -571,6 +571,24 @@ fn a_slice_that_trainers_went_back_to_outlasts_a_restart_before_that_and_any_num
 }
 
 #[test]
+fn a_wiped_worker_whose_master_is_behind_the_times_takes_no_slice_from_its_trainer() {
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    stage.ask_for(8);
+    let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };
+    let (rank, lease) = (LocalRank { index: 0, of: 1 }, header.lease);
+
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage
+        .say(TRAINER, &Request::Holding(Holding { rank, lease, release: header.release(), has_left: false }));
+    stage.say(TRAINER, &Request::Reopen { lease });
+    assert_eq!(stage.first_answer(TRAINER), None);
+    stage.release_epoch_8();
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.epoch == 8));
+}
+
+#[test]
 fn a_restart_gives_no_slice_back_to_a_process_that_only_looked_at_it() {
     const NOTEBOOK: LinkId = LinkId(1001);
     let disk = disk_with_the_corpus();

@@ -46,7 +46,10 @@ impl TrainerSessions {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
                     let may_open_again =
                         waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
-                    return refuse(Refusal::Expired).filter(|_| !may_open_again && !state.is_unsure());
+                    let is_to_come =
+                        self.holdings.as_ref().is_some_and(|it| it.lease == *lease && it.are_ahead(state));
+                    return refuse(Refusal::Expired)
+                        .filter(|_| !may_open_again && !is_to_come && !state.is_unsure());
                 };
                 open
             }

@@ -41,6 +41,12 @@ impl Holdings {
         }
     }
 
+    /// Whether a trainer has a later release than the master knows of. That master may have been superseded.
+    pub fn are_ahead(&self, state: &EpochState) -> bool {
+        let is_later = self.release.serial > state.job.serial();
+        is_later && !self.holders.is_empty() && state.is_lease_on(&self.release, self.lease)
+    }
+
     /// Whether some ranks have left the slice, and another has neither said so nor is among those that ask.
     pub fn lacks_a_rank(&self, asking: &[LocalRank]) -> bool {
         let is_heard =

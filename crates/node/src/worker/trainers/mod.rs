@@ -312,6 +312,12 @@ impl TrainerSessions {
     pub fn obstacle(&self, state: &EpochState) -> Option<String> {
         let (name, roster) = (&self.name, &state.job.roster.members);
         let Some(first) = self.barrier.first_ask() else {
+            if let Some(Holdings { release, .. }) = self.holdings.as_ref().filter(|it| it.are_ahead(state)) {
+                return Some(format!(
+                    "a master that has released {}; if the job has gone back, restart the trainers",
+                    release.portion()
+                ));
+            }
             let is_unsure = state.is_unsure() && self.has_waiters();
             return is_unsure.then(|| format!("the trainers on {name} to say which epoch they are in"));
         };
