@@ -16,7 +16,7 @@ The review of 0.1.0 left some ground out. This is what was tried there, on real 
 
 ## Held
 
-**Mixed versions.** 32 jobs of five workers began under 0.1.0, on each transport, with one master or with three and etcd, some with credentials. Under load, each node and each trainer moved to this version in random order, and
+**Mixed versions.** 44 jobs of five workers began under 0.1.0, on each transport, with one master or with three and etcd, some with credentials. Under load, each node and each trainer moved to this version in random order, and
 in half of the jobs back and forth again. No epoch had two memberships or a wrong slice, and every job went on. `run` with either version as the head, `status`, `members`, `report`, `up`, workers and the Python client
 refuse the other version in one line, and change nothing. The one poor line is that of 0.1.0's `members` on a newer folder, which speaks of an invalid port. Both versions can share a cache.
 Launches of 0.1.0 that lost power went on under this version with the same slices: on files, rows and under `--corpus-rules`, fixed and elastic, with etcd and with credentials.
