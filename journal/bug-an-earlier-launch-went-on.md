@@ -12,9 +12,9 @@ still went on beside the later launch. Now the later one waits (`launch/earlier.
 
 | it knows that | so the earlier launch |
 |---|---|
-| one of its machines had the only master, or heard that all commands had ended | is over |
+| one of its machines had the only master, heard that all commands had ended, or saw the head leave with every master | is over |
 | every master's machine has refused calls for longer than a restart takes, or has another launch's master | has no master |
-| half of the last release's members are here, and half of the members since | lacks the majority for another release |
+| half of the last release's members have come, and half of the members since | lacks the majority for another release |
 | one of its machines was in a launch that had ruled it out | was over by then |
 | both use etcd | is stopped by that |
 
@@ -27,6 +27,7 @@ world in which it must go on too:
 | form | the same as |
 |---|---|
 | Its machines are new, or their folders were emptied, put back to an old copy, or are another job's or in use. | The first launch of a job, or a launch after that copy's. |
+| 0.1.0 began it. That noted neither its masters nor whether it had ended. | The first launch after an upgrade. |
 | Other machines have taken its machines' places, or you have removed them. They are as good as new. | A launch after the earlier one has lost its majority. |
 | A firewall answers in the master's place that nothing listens. | A master that has ended. |
 | You gave `--replace` behind a cut, until that heals. | A launch after the others have died. |
@@ -39,5 +40,10 @@ over half of all, the next needs `--replace`. A launch on under half of the mach
 **Tests.** In tests/test_launch.py: `test_an_earlier_launch_*`, `test_no_launch_begins_while_an_earlier_one_may_go_on_behind_a_cut`,
 `test_machines_that_were_evicted_one_by_one_do_not_count_as_half` and `test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals`. What is left:
 `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`.
+
+**Later.** Three sound launches were refused. The survivors of a preemption had heard the only master leave, and noted that nowhere; the head now says before its last
+word whether anybody could go on (`test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for`). A machine that came and was lost again before the start no longer counted
+as having left its last launch. And only the last 32 launches were remembered as ruled out, so a spare from before those held the next up; it is now 1,024.
+The tests of these two are in `launch/rendezvous/tests.rs`.
 
 **Cases.** `launch/earlier_launch_goes_on`.

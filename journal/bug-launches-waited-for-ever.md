@@ -25,3 +25,10 @@ machines. If enough are left, each `run` now starts over (`test_an_elastic_launc
 
 A worker that was cut off from the sender or the relay, and not from the master, held all up with every node alive. A launch now ends once all its trainers have asked, and
 nothing has arrived for `--launch-timeout`, unless a node names a problem with its disk or the corpus (`test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples`).
+
+That rule went by what workers held, so it ended a sound launch whose slice took longer than that to read back or to repack: 112 GB at 125 MB/s. The next launch would have ended alike.
+It now goes by a count of the work that each worker has done on its samples (`test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back`).
+
+In the moment of a start-over, SIGTERM was lost and SIGUSR1 ended `run`. Signals are now held across the `exec` (`test_a_signal_that_comes_as_a_launch_starts_over_means_what_it_always_does`).
+A replacement for a machine whose `run` alone was silent met that one's worker, and both ended. It now waits until no master hears that worker
+(`test_a_replacement_waits_for_the_worker_of_a_machine_whose_run_alone_was_paused`).

@@ -22,3 +22,10 @@ in tests/test_elastic.py.
 the process trains in: the one that `run` names in `RESHUFFLE_JOB_ID`, or that it has had a slice of and that still runs. A process that reads several names them all,
 unless it passes a slice's own list or `job=`. Tests: `test_a_checkpoint_names_the_job_in_any_process_of_the_command` in tests/test_run.py, and
 `test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused` in tests/test_elastic.py.
+
+That refused a process which resumed two jobs in turn, or met a new job at an old socket. It now asks each worker that it has connected to for its job
+(`test_a_process_resumes_two_jobs_one_after_the_other_from_names_that_it_has_saved`, `test_a_job_that_has_ended_does_not_tie_the_checkpoints_of_the_next_at_its_socket`).
+A text for a job whose worker it has yet to connect to still needs `job=`: it looks just like one that was saved in the other job.
+
+Votes for names were counted by launch, so machines that remembered the same names from different launches made a tie. They are now counted by membership
+(`test_machines_that_remember_the_same_names_from_different_launches_are_no_tie`).

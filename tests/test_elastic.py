@@ -3,6 +3,7 @@
 import copy
 import itertools
 import json
+import shutil
 from collections import Counter
 from contextlib import nullcontext
 
@@ -12,7 +13,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 from test_dataset import keys_of, run_group
 
@@ -324,6 +325,18 @@ def test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused(u
         jobs[2].epoch(0, checkpoint=either)
     # Jobs that have ended say nothing of the next.
     jobs[2].epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5))
+
+
+def test_a_process_resumes_two_jobs_one_after_the_other_from_names_that_it_has_saved(up):
+    for worker in [up(1, "--seed", seed).connect("w0") for seed in range(2)]:
+        worker.epoch(0, PATIENCE_S, checkpoint=reshuffle.checkpoint(["w0"], 5))
+
+
+def test_a_job_that_has_ended_does_not_tie_the_checkpoints_of_the_next_at_its_socket(corpus, tmp_path):
+    for seed in range(2):
+        with Cluster(tmp_path / "corpus", tmp_path / "run", 1, "--seed", seed) as job:
+            job.epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5))
+        shutil.rmtree(job.run)
 
 
 def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):

@@ -206,6 +206,13 @@ def test_a_tie_between_two_memberships_is_refused(site, corpus):
     assert_refused_by_all(site.launch("ac", command=["true"]), "remember different launches")
 
 
+def test_machines_that_remember_the_same_names_from_different_launches_are_no_tie(site, corpus):
+    for hosts in ["abc", "dbc", "defc"]:
+        run_an_epoch(site, corpus, hosts)
+    assert run_an_epoch(site, corpus, "efc")[0] == ["w1", "w3", "w2"]
+    assert run_an_epoch(site, corpus, "abf")[0] == ["w0", "w1", "w2"]
+
+
 def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, corpus):
     *others, tested = machines = site.launch("abc")
     train(machines, 0, corpus)
@@ -332,12 +339,29 @@ def test_an_earlier_launch_that_can_be_ruled_out_is_not_waited_for(network, corp
     train(network.launch(hosts), 1, corpus)
 
 
-@pytest.mark.parametrize("form", ["new machines", "emptied folders", "a cut that rejects", "--replace"])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL], ids=["with notice", "killed"])
+def test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for(network, corpus, number):
+    *preempted, survivor = evicting_launch(network, corpus, "abc", "elastic").values()
+    for machine in preempted:
+        machine.process.send_signal(number)
+    assert_refused_by_all([survivor], "the master's machine has left")
+    for machine in preempted:
+        network.lose(machine)
+    train(network.launch("cd", "--launch-timeout", "20s"), 1, corpus)
+
+
+@pytest.mark.parametrize(
+    "form", ["new machines", "emptied folders", "a cut that rejects", "--replace", "0.1.0"]
+)
 def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it(network, corpus, form):
     left = evicting_launch(network, corpus, "abc", "elastic")
     (moved := left.pop("c")).cut_power()
     if form == "emptied folders":
         shutil.rmtree(moved.dir)
+    elif form == "0.1.0":
+        # Its note names no masters.
+        last = json.loads((note := moved.dir / "run-0/launch.json").read_text())
+        note.write_text(json.dumps({key: last[key] for key in ("id", "job", "worker", "members", "rank")}))
     elif form == "a cut that rejects":
         # Its calls come to a machine on which nothing listens.
         network.sh("c", "ip addr add 10.9.0.1/32 dev lo")

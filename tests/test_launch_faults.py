@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import wait_until
+from cluster import PATIENCE_S, wait_until, write_corpus
 from launches import assert_refused_by_all, finish, train
 
 SOON = {"PET_RDZV_CONF": "last_call_timeout=1"}
@@ -78,8 +78,8 @@ def test_a_machine_that_cannot_begin_ends_an_elastic_launch_with_the_cause(site,
     assert_refused_by_all(machines, "core.1234")
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(site, corpus, tmp_path, fault):
+def lose_one_at_the_start(site, tmp_path, fault):
+    """Returns the other two machines of an elastic launch."""
     soon = {"PET_RDZV_CONF": "last_call_timeout=5"}
 
     def start(host):
@@ -93,8 +93,42 @@ def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(s
         lost.signal_all(signal.SIGSTOP)
     others[0].await_line("this machine is")
     lost.signal_all(fault)
+    return others
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(site, corpus, tmp_path, fault):
+    others = lose_one_at_the_start(site, tmp_path, fault)
     assert train(others, 0, corpus) == ["w0", "w1"]
     finish(others)
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1], ids=["to stop", "a warning"])
+def test_a_signal_that_comes_as_a_launch_starts_over_means_what_it_always_does(site, tmp_path, number):
+    _, machine = lose_one_at_the_start(site, tmp_path, signal.SIGKILL)
+    # The moment is short, so this does not sleep.
+    deadline = time.monotonic() + PATIENCE_S
+    while "launching again" not in machine.log.read_text():
+        assert time.monotonic() < deadline
+    for _ in range(1 if number == signal.SIGTERM else 200):
+        machine.process.send_signal(number)
+        time.sleep(0.0005)
+    if number == signal.SIGUSR1:
+        wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it ends or begins")
+        machine.process.terminate()
+    assert machine.exit_code() in (-signal.SIGTERM, 128 + signal.SIGTERM)
+
+
+def test_a_replacement_waits_for_the_worker_of_a_machine_whose_run_alone_was_paused(site, corpus):
+    *others, replaced = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    replaced.process.send_signal(signal.SIGSTOP)
+    replacement = site.start("d", NNODES=3, NODE_RANK=2)
+    replacement.await_line("waiting for the worker")
+    replaced.process.send_signal(signal.SIGCONT)
+    assert_refused_by_all([replaced], "another machine has taken this one's place")
+    assert train([*others, replacement], 1, corpus) == ["w0", "w1", "w2"]
 
 
 @pytest.mark.parametrize("ending", ["fails", "is killed"])
@@ -302,6 +336,23 @@ def test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples(network,
         machine.tell(7)
     assert_refused_by_all(machines[:2], "nothing has arrived")
     assert machines[2].exit_code() == 2
+
+
+@pytest.mark.root
+def test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back(site, tmp_path):
+    write_corpus(tmp_path / "corpus", samples=200, sample_bytes=500_000)
+    script = "import reshuffle as r; r.connect().epoch(0); print('trained'); input(); r.connect().epoch(1)"
+    flags = ["--launch-timeout", "12s", "--trust-hashes-for", "1ms"]
+    machine = site.start("a", *flags, command=[sys.executable, "-uc", script])
+    machine.await_line("trained")
+    data = ["-P", machine.dir / "run-0/worker/reshuffle.data", "-p", str(machine.nodes()["worker"])]
+    slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=200ms"]
+    with subprocess.Popen([*slow, *data], stderr=subprocess.PIPE) as strace:
+        assert b"attached" in strace.stderr.readline()
+        asked_at = time.monotonic()
+        machine.tell("")
+        assert machine.exit_code() == 0
+    assert time.monotonic() - asked_at > 15
 
 
 @pytest.mark.parametrize("hosts", ["a", "ab"])

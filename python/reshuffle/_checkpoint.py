@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING
 
 from reshuffle import _native
-from reshuffle.errors import StateMismatch, Unreachable
+from reshuffle.errors import Error, StateMismatch, Unreachable
 
 if TYPE_CHECKING:
     from reshuffle._slice import Slice
@@ -15,7 +15,8 @@ MAX_COUNT = 2**32 - 1
 JOB_VARIABLE = "RESHUFFLE_JOB_ID"
 
 # Counts of samples mean nothing in another shuffle, so a checkpoint names its job. Names do not tell that, so
-# it is the job that this process trains in: these are its slices, and the job behind each worker's socket.
+# it is the job that this process trains in. These are its slices, and the sockets of its workers, each with
+# the job of the last slice from there.
 _slices: weakref.WeakSet["Slice"] = weakref.WeakSet()
 _jobs: dict[str, str] = {}
 
@@ -25,20 +26,39 @@ def remember_job(socket: str, part: "Slice") -> None:
     _jobs[socket] = part.job
 
 
+def remember_worker(socket: str) -> None:
+    _jobs.setdefault(socket, "")
+
+
+def check_workers_job(text: str | None, socket: str, job: str) -> None:
+    """A worker that refuses its first checkpoint is no longer taken for one that this process trains on."""
+    try:
+        check_job(text, job)
+    except StateMismatch:
+        if not _jobs.get(socket):
+            _jobs.pop(socket, None)
+        raise
+
+
 def _job_of(members: Iterable[str]) -> str:
     """For a process that trains in several, all of them with commas, unless `members` is a slice's own."""
     if owner := next((part for part in list(_slices) if vars(part).get("members") is members), None):
         return owner.job
-    running = {job for socket, job in _jobs.copy().items() if _listens(socket)}
+    running = {_job_at(socket, last) for socket, last in _jobs.copy().items()}
     return ",".join(sorted((running | {os.environ.get(JOB_VARIABLE, "")}) - {""}))
 
 
-def _listens(socket: str) -> bool:
+def _job_at(socket: str, last: str) -> str:
+    """Empty if no worker listens there. One that cannot say is taken to be in its `last` job still."""
+    worker = _native.Worker(socket, 0, 1)
     try:
-        _native.Worker(socket, 0, 1).reach(0)
+        worker.reach(0)
+        job = worker.identify(0)[1]
     except Unreachable:
-        return False
-    return True
+        return ""
+    except Error:
+        return last
+    return job[0] if job else last
 
 
 def checkpoint(
@@ -58,7 +78,7 @@ def checkpoint(
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
         pad: If fewer samples are left than there are members, gives each of the others one to repeat.
         job: The slice's `job`. Any other job refuses the checkpoint. By default it is the job that
-            this process runs in under `reshuffle run`, or has had a slice of.
+            this process runs in under `reshuffle run`, or whose worker it has connected to.
     """
     earlier, earlier_job = split(after)
     names = sorted(members)

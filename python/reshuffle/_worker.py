@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._checkpoint import check_job, split
+from reshuffle._checkpoint import check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
@@ -102,12 +102,12 @@ class Worker:
         stages, saved_in = split(checkpoint)
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
-            check_job(checkpoint, job.id)
+            check_workers_job(checkpoint, self.socket, job.id)
         try:
             native = self._native_worker().epoch(epoch, stages, names, early_from, timeout, observe)
         finally:
             display.clear()
-        check_job(checkpoint, native.job)
+        check_workers_job(checkpoint, self.socket, native.job)
         return Slice(self.socket, native, saved_in)
 
     def validation(
@@ -180,4 +180,5 @@ def connect(
     # Make the path absolute, since the trainer may change directory later.
     worker = Worker(os.path.join(os.getcwd(), socket), local_rank, local_ranks)
     worker._native_worker().reach(timeout)
+    remember_worker(worker.socket)
     return worker

@@ -74,6 +74,20 @@ pub fn outlive_warnings() -> io::Result<()> {
     Ok(())
 }
 
+/// Has these signals wait, also across an `exec`, or lets them through again.
+pub fn hold_signals(signals: impl Iterator<Item = libc::c_int>, are_held: bool) {
+    // SAFETY: the set is made empty before it is used, and the mask is only this thread's.
+    unsafe {
+        let mut set: libc::sigset_t = std::mem::zeroed();
+        libc::sigemptyset(&mut set);
+        for signal in signals {
+            libc::sigaddset(&mut set, signal);
+        }
+        let how = if are_held { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
+        libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+    }
+}
+
 /// A parent that ignores SIGCHLD passes that on, and the kernel would then keep our children's ends from us.
 pub fn hear_of_children() {
     // SAFETY: the default action runs no code of ours.

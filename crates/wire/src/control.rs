@@ -182,6 +182,9 @@ pub struct WorkerReport {
     pub disk_used_bytes: u64,
     /// The length of its data file plus what its file system has free, once it has looked, if that keeps count.
     pub disk_capacity_bytes: Option<u64>,
+    /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
+    #[serde(default)]
+    pub disk_tasks: u64,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     /// Why multicast does not reach it, so that it is served by unicast.

@@ -191,6 +191,9 @@ pub struct WorkerStatus {
     pub held_samples: u32,
     pub slice_samples: u32,
     pub disk_used_bytes: u64,
+    /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
+    #[serde(default)]
+    pub disk_tasks: u64,
     pub damaged_samples: u64,
     pub problem: Option<String>,
     /// Why multicast does not reach it, so that it is served by unicast.

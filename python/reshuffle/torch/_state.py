@@ -91,7 +91,8 @@ def checkpoint_for(state: State, division: Division) -> str:
     # A machine's ranks take turns through its slice, so together they have trained on the start of it.
     counts = [state["trained"] * ranks for ranks in state["local_ranks"]]
     trained = counts[0] if len(counts) == 1 else dict(zip(state["members"], counts, strict=True))
-    text = checkpoint(state["members"], trained, after=state["checkpoint"], pad=division.tail == "pad")
+    pad = division.tail == "pad"
+    text = checkpoint(state["members"], trained, after=state["checkpoint"], pad=pad, job=division.job)
     # A state names its job itself, and must give the same text on a rank that has only loaded it.
     return text.partition("@")[0]
 

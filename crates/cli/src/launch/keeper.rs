@@ -65,18 +65,33 @@ impl Signals {
     /// first process of a container.
     pub fn obey_while(flag: &Arc<AtomicBool>) -> Result<()> {
         if getpid().is_init() {
-            for signal in STOPPING_SIGNALS.into_iter().filter(|&signal| !host::ignores_signal(signal)) {
-                signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, flag.clone())?;
-            }
+            Self::exit_while(flag)?;
+        }
+        // After a start-over, some may have been waiting.
+        host::hold_signals(Self::heeded(), false);
+        Ok(())
+    }
+
+    /// Before an `exec`. A signal to stop that another thread takes ends the process, and any other waits for the next.
+    pub fn hand_over() -> Result<()> {
+        host::hold_signals(Self::heeded(), true);
+        Self::exit_while(&Arc::new(true.into()))
+    }
+
+    fn exit_while(flag: &Arc<AtomicBool>) -> Result<()> {
+        for signal in Self::heeded().filter(|signal| STOPPING_SIGNALS.contains(signal)) {
+            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, flag.clone())?;
         }
         Ok(())
     }
 
-    pub fn catch() -> Result<Self> {
+    fn heeded() -> impl Iterator<Item = i32> {
         let signals = STOPPING_SIGNALS.into_iter().chain(host::WARNING_SIGNALS);
-        Ok(Self(signal_hook::iterator::Signals::new(
-            signals.filter(|&signal| !host::ignores_signal(signal)),
-        )?))
+        signals.filter(|&signal| !host::ignores_signal(signal))
+    }
+
+    pub fn catch() -> Result<Self> {
+        Ok(Self(signal_hook::iterator::Signals::new(Self::heeded())?))
     }
 
     pub fn pending(&mut self) -> impl Iterator<Item = Received> + use<> {

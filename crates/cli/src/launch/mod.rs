@@ -92,31 +92,32 @@ impl Launch {
     /// Returns the command's exit code.
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
-        let (mut signals, mut has_begun) = (None, false);
+        let (mut signals, mut recorded, mut has_begun) = (None, None, false);
         let outcome = self.await_start(&mut meeting).and_then(|start| {
             let record = self.record_of(&start);
             self.folder.begin(&record, self.args.launch_timeout)?;
+            recorded = Some(record);
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             has_begun = session.has_begun();
-            drop(session);
-            if record.may_go_on && meeting.attendee.have_all_ended() {
-                // This only spares the next launch a doubt.
-                _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
-            }
             outcome
         });
         let Meeting { mut attendee, head } = meeting;
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
         );
+        if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
+            // This only spares the next launch a doubt.
+            _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
+        }
         // The head's last word must reach the others.
         let deadline = Instant::now() + HEAD_ENDS_WITHIN;
         while head.as_ref().is_some_and(|head| !head.is_finished()) && Instant::now() < deadline {
             attendee.next();
         }
         if outcome.is_err() && attendee.is_to_start_over() && !has_begun {
+            Signals::hand_over()?;
             let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
             return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
         }

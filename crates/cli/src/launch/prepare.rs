@@ -56,6 +56,11 @@ impl Launch {
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
             self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
+        if start.succeeds_another {
+            let awaited = format!("the worker of the machine that was {} to stop", start.worker);
+            let is_heard = || record.ask_masters(&self.security, false).iter().any(|it| !it.is_worker_silent);
+            self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
+        }
         if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =

@@ -21,8 +21,8 @@ const DEADLOCK_AFTER: Duration = Duration::from_secs(5);
 const EVICTION_SLACK: Duration = Duration::from_secs(15);
 const REMEDY: &str = "launch again on the machines that you have";
 
-/// The share that has been sent, and what each worker holds, in samples and in bytes.
-type Delivered = (f64, Vec<(u32, u64)>);
+/// The share that has been sent, and how much each worker's disk has done. Reading a slice back may take hours.
+type Delivered = (f64, Vec<u64>);
 
 pub struct Stalls {
     launch_timeout: Duration,
@@ -91,7 +91,7 @@ impl Stalls {
         if !could_go_on {
             return None;
         }
-        let delivered = (next.sent, members().map(|it| (it.held_samples, it.disk_used_bytes)).collect());
+        let delivered = (next.sent, members().map(|it| it.disk_tasks).collect());
         let since = before.filter(|(earlier, _)| *earlier == delivered).map_or(now, |(_, since)| since);
         self.standstill = Some((delivered, since));
         (now >= since + self.launch_timeout).then(|| {

@@ -57,6 +57,7 @@ impl Master {
                 held_samples: progress.map_or(0, |progress| progress.held_samples),
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),
                 disk_used_bytes: report.disk_used_bytes,
+                disk_tasks: report.disk_tasks,
                 damaged_samples: report.damaged_samples,
                 problem: (now < slot.contested_until).then(|| CONTESTED.into()).or(report.problem),
                 unicast_cause: report.unicast_cause,

@@ -2,7 +2,7 @@
 //! the others. All of these take the machines head first, and then in the launcher's order.
 
 use std::{
-    cmp::Reverse,
+    cmp::{Reverse, max_by_key},
     collections::{BTreeMap, BTreeSet},
 };
 
@@ -12,7 +12,8 @@ use reshuffle_wire::control::LaunchId;
 use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Roles, Settings};
 
 const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
-const REMEMBERED_LAUNCHES: usize = 32;
+/// A command that fails at once can be launched hundreds of times in a night.
+const REMEMBERED_LAUNCHES: usize = 1024;
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking.
 pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, String> {
@@ -55,7 +56,7 @@ fn lack_of(kind: NodeKind) -> String {
 pub fn names(machines: &[&Arrival], job: JobId) -> Result<Vec<String>, String> {
     let last = |at: usize| machines[at].last_launch_of(job);
     let resumed = launch_to_resume(machines, job)?;
-    let is_resumed = |last: &LastLaunch| resumed.is_some_and(|resumed| resumed.id == last.id);
+    let is_resumed = |last: &LastLaunch| resumed.is_some_and(|resumed| resumed.members == last.members);
     // With as many machines as before, a name from any other launch must not change the membership.
     let same_members = resumed.map(|it| &it.members).filter(|it| it.names().len() == machines.len());
     let may_keep =
@@ -75,15 +76,17 @@ pub fn names(machines: &[&Arrival], job: JobId) -> Result<Vec<String>, String> {
         .collect())
 }
 
-/// The launch of this job that most machines remember. Of several, one with as many machines as there are now,
-/// since only then can the slices stay the same. Fails if that leaves two memberships.
+/// The last launch with the members that most machines remember. Of several, one with as many machines as there are
+/// now, since only then can the slices stay the same. Fails if that leaves two memberships.
 fn launch_to_resume<'a>(machines: &[&'a Arrival], job: JobId) -> Result<Option<&'a LastLaunch>, String> {
     let mut launches = BTreeMap::new();
     for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last_launch_of(job)?))) {
-        launches.entry(last.id).or_insert((0, last, &machine.host)).0 += 1;
+        let (votes, latest, _) = launches.entry(last.members.names()).or_insert((0, last, &machine.host));
+        (*votes, *latest) = (*votes + 1, max_by_key(*latest, last, |it| it.id));
     }
     let fits = |last: &LastLaunch| last.members.names().len() == machines.len();
-    let Some(&(most, best, host)) = launches.values().max_by_key(|(votes, last, _)| (*votes, fits(last)))
+    let Some(&(most, best, host)) =
+        launches.values().max_by_key(|(votes, last, _)| (*votes, fits(last), last.id))
     else {
         return Ok(None);
     };

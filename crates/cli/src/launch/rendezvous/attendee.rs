@@ -40,7 +40,7 @@ pub struct Attendee {
     heard_at: Time,
     looked_at: Time,
     is_dismissed: bool,
-    have_all_ended: bool,
+    ends_everywhere: bool,
     is_to_start_over: bool,
 }
 
@@ -75,7 +75,7 @@ impl Attendee {
             heard_at: Time::ZERO,
             looked_at: Time::ZERO,
             is_dismissed: false,
-            have_all_ended: false,
+            ends_everywhere: false,
             is_to_start_over: false,
         })
     }
@@ -102,8 +102,8 @@ impl Attendee {
             self.is_to_start_over = true;
             news = FromHead::Abort("a machine was lost as the launch began".into());
         }
-        self.is_dismissed |= matches!(news, FromHead::Over | FromHead::AllEnded | FromHead::Abort(_));
-        self.have_all_ended |= news == FromHead::AllEnded;
+        self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
+        self.ends_everywhere |= news == FromHead::EndsEverywhere;
         Some(news)
     }
 
@@ -112,11 +112,12 @@ impl Attendee {
         self.is_dismissed
     }
 
-    pub fn have_all_ended(&self) -> bool {
-        self.have_all_ended
+    /// Whether it is known that no machine can go on with the launch.
+    pub fn ends_everywhere(&self) -> bool {
+        self.ends_everywhere
     }
 
-    /// Whether that word was [`FromHead::StartOver`], which `next` gives as an abort.
+    /// Whether the last word was [`FromHead::StartOver`], which `next` gives as an abort.
     pub fn is_to_start_over(&self) -> bool {
         self.is_to_start_over
     }
@@ -130,15 +131,17 @@ impl Attendee {
         }
     }
 
-    /// Whether the head's machine answers that nothing listens there, which shows that its `run` has ended.
-    /// It is asked only now and then, and only while it is silent.
+    /// For a launch that needs its head: whether that machine answers that nothing listens there, which shows that
+    /// its `run` has ended. It is asked only now and then, and only while it is silent.
     pub fn is_head_gone(&mut self) -> bool {
         if self.silence() < SILENT_AFTER || self.probed_at.elapsed() < SILENT_AFTER {
             return false;
         }
         self.probed_at = Instant::now();
-        TcpStream::connect_timeout(&self.head, PROBE_WITHIN)
-            .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+        let is_gone = TcpStream::connect_timeout(&self.head, PROBE_WITHIN)
+            .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+        self.ends_everywhere |= is_gone;
+        is_gone
     }
 
     /// For how long the head has said nothing while this machine listened.
@@ -190,7 +193,7 @@ impl Machine for HeadLink {
             FromHead::Start(start) => {
                 (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
             }
-            FromHead::Over | FromHead::AllEnded | FromHead::StartOver | FromHead::Abort(_) => {
+            FromHead::Over | FromHead::StartOver | FromHead::Abort(_) => {
                 out.close(link);
                 (self.link, self.deadline) = (None, Time::MAX);
             }

@@ -35,8 +35,8 @@ pub enum FromHead {
     Roll(Roll),
     /// Nobody needs this machine any more.
     Over,
-    /// The same, and every machine has said that its command has ended.
-    AllEnded,
+    /// Comes before the last word, if no machine can go on after that.
+    EndsEverywhere,
     /// The launch cannot go on, for this reason.
     Abort(String),
     /// A machine was lost before any command had started, and the others are enough. They are to meet anew.
@@ -250,6 +250,9 @@ pub struct Start {
     pub worker: String,
     pub address: IpAddr,
     pub roles: Roles,
+    /// It takes the place of a machine that is only silent, and whose worker may still run.
+    #[serde(default)]
+    pub succeeds_another: bool,
 }
 
 /// What has become of the machines since the start, by their workers' names.

@@ -101,8 +101,12 @@ impl Running {
     ) -> Option<Answers> {
         let newcomers = self.update_machines(now, callers);
         if let Some(last_word) = self.last_word(now) {
+            // Machines that do not hear this could go on only under a master of their own.
+            let is_over_everywhere = self.head().start.needs_the_head
+                || self.machines.values().all(|machine| machine.stage != Stage::Running);
+            let words = is_over_everywhere.then_some(FromHead::EndsEverywhere).into_iter().chain([last_word]);
             let links = self.machines.values().filter_map(|machine| machine.link);
-            return Some(links.map(|link| (link, last_word.clone())).collect());
+            return Some(links.flat_map(|link| words.clone().map(move |word| (link, word))).collect());
         }
         for (link, caller) in newcomers {
             if caller.has_started() {
@@ -185,8 +189,7 @@ impl Running {
             machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
         };
         if !machines().any(is_at_work) {
-            let is_any_unheard = machines().any(|machine| machine.stage == Stage::Running);
-            return Some(if is_any_unheard { FromHead::Over } else { FromHead::AllEnded });
+            return Some(FromHead::Over);
         }
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
@@ -235,6 +238,7 @@ impl Running {
         let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
             absent().find(|machine| machine.rank == arrival.rank && (is_full || machine.is_gone(now)))
         });
+        let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
         let worker = match predecessor.map(|machine| (machine.incarnation, machine.start.clone())) {
             Some((incarnation, Start { worker, roles, .. })) => {
                 self.machines.remove(&incarnation);
@@ -252,8 +256,13 @@ impl Running {
                 candidates.find(is_free).expect("candidates never run out")
             }
         };
-        let mut start =
-            Start { worker, address: arrival.address, roles: Roles::default(), ..self.head().start.clone() };
+        let mut start = Start {
+            worker,
+            address: arrival.address,
+            roles: Roles::default(),
+            succeeds_another,
+            ..self.head().start.clone()
+        };
         // A head that began alone could only guess its own address.
         let own_address = self.head().start.address;
         for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {

@@ -1,11 +1,14 @@
 //! The head, with the test playing the machines. `tests/test_launch.py` has real ones.
 
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
-use reshuffle_plan::{JobId, SchemeKind};
-use reshuffle_wire::message::{self, LENGTH_BYTES};
+use reshuffle_plan::{JobId, Membership, SchemeKind};
+use reshuffle_wire::{
+    control::LaunchId,
+    message::{self, LENGTH_BYTES},
+};
 
 use super::{
-    protocol::{Arrival, FromHead, Job, NodeKind, Settings, Stage, Start, ToHead},
+    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Settings, Stage, Start, ToHead},
     *,
 };
 
@@ -143,4 +146,46 @@ fn a_head_that_was_paused_does_not_take_that_for_the_others_silence() {
     meeting.pass(1, &[], &Stage::Running);
     meeting.pass(2, &[0, 1], &Stage::Running);
     assert!(meeting.start_of(1).is_some(), "{:?}", meeting.last_word_to(1));
+}
+
+/// A machine of four, whose last launch was elastic and had its masters elsewhere.
+fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
+    let last = LastLaunch {
+        id,
+        job: JOB,
+        worker: format!("w{number}"),
+        members: Membership::numbered(4).unwrap(),
+        rank: None,
+        origin: None,
+        masters: Vec::new(),
+        evicts: true,
+        may_go_on: true,
+        has_etcd: false,
+        follows,
+    };
+    Arrival { last: Some(last), ..arrival(number, "2:4") }
+}
+
+#[test]
+fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
+    let (mut head, spare) = (after(0, 1, Vec::new()), after(1, 1, Vec::new()));
+    for id in 2..500 {
+        head = after(0, id, assignment::launches_followed(&[&head], JOB.id));
+    }
+    assert!(assignment::launches_in_doubt(&[&spare]).contains(&1));
+    assert!(!assignment::launches_in_doubt(&[&head, &spare]).contains(&1));
+}
+
+#[test]
+fn a_machine_that_came_and_was_lost_again_has_left_its_last_launch_all_the_same() {
+    for has_come in [false, true] {
+        let mut meeting = Meeting::new("2:4");
+        meeting.arrive(0);
+        for machine in 1..=1 + u64::from(has_come) {
+            meeting.say(machine, &ToHead::Arrive(after(machine, 1, Vec::new()).into(), None));
+        }
+        meeting.pass(LAST_CALL.as_secs() + 1, &[0, 1], &Stage::Waiting);
+        let Some(FromHead::Prepare(preparation)) = meeting.last_word_to(1) else { panic!("it still waits") };
+        assert_eq!((preparation.machines, preparation.is_last_launch_in_doubt), (2, !has_come));
+    }
 }

@@ -13,6 +13,8 @@ pub struct Watchdog {
     now: Time,
     /// For each [`Access`]: how many tasks are under way, and when one last ended or the first began.
     under_way: [(usize, Time); Access::ALL.len()],
+    /// How many tasks on its own samples have ended. Room checks do not count, since an idle worker makes them too.
+    pub cache_tasks: u64,
 }
 
 /// One kind may hang while the others go on.
@@ -73,7 +75,7 @@ impl Access {
 
 impl Watchdog {
     pub fn new(pool: Box<dyn DiskPool>) -> Self {
-        Self { pool, now: Time::ZERO, under_way: Default::default() }
+        Self { pool, now: Time::ZERO, under_way: Default::default(), cache_tasks: 0 }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -98,6 +100,7 @@ impl DiskPool for Watchdog {
 
     fn finished(&mut self) -> Option<Done> {
         let done = self.pool.finished()?;
+        self.cache_tasks += u64::from(matches!(&done, Done::Cache(it) if !matches!(it, CacheDone::Grow(_))));
         if let Some(access) = Access::of_outcome(&done) {
             self.under_way[access as usize] = (self.under_way[access as usize].0 - 1, self.now);
         }
