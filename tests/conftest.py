@@ -27,9 +27,6 @@ def pytest_xdist_auto_num_workers():
 
 
 def pytest_addoption(parser):
-    parser.addoption(
-        "--control", action="store_true", help="run the cases of tests/bugs without their triggers"
-    )
     parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
 
 

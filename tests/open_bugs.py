@@ -1,7 +1,7 @@
 """The list of open bugs, tests/bugs/open.txt, and the README's known issues, which name them.
 
-python tests/open_bugs.py AREA/CASE ...    # strikes fixed bugs from both, and deletes their scripts
-python tests/open_bugs.py                  # after a merge: strikes whatever has no script or entry left
+python tests/open_bugs.py ENTRY ...    # strikes fixed bugs from both
+python tests/open_bugs.py              # strikes from the README whatever the list does not name
 """
 
 import re
@@ -12,10 +12,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).absolute().parents[1]
-CASES = ROOT / "tests/bugs"
-LIST = CASES / "open.txt"
+LIST = ROOT / "tests/bugs/open.txt"
 README = ROOT / "README.md"
-MARKS = {"root", "chance", "slow"}
 
 SECTION = re.compile(r"^## Known issues\n.*?(?=^## |\Z)", re.MULTILINE | re.DOTALL)
 ISSUE = re.compile(r"^(- .*) <sub>(.*)</sub>\n", re.MULTILINE)
@@ -26,20 +24,16 @@ class Bug:
     """One line of the list."""
 
     name: str
-    arguments: tuple[str, ...]
-    marks: frozenset[str]
+    is_chance: bool
 
     @classmethod
     def parse(cls, line):
         if not (words := line.partition("#")[0].split()):
             return None
-        marks = frozenset(word[1:] for word in words if word.startswith("+"))
-        assert marks <= MARKS, f"{LIST}: {line}"
-        return cls(words[0], tuple(word for word in words[1:] if not word.startswith("+")), marks)
-
-    @property
-    def is_case(self):
-        return "::" not in self.name
+        name, *marks = words
+        assert "::" in name, f"{LIST}: {line}"
+        assert marks in ([], ["+chance"]), f"{LIST}: {line}"
+        return cls(name, is_chance=bool(marks))
 
     @property
     def is_rust(self):
@@ -47,14 +41,14 @@ class Bug:
 
     @property
     def file(self):
-        return CASES / f"{self.name}.py" if self.is_case else ROOT / self.name.partition("::")[0]
+        return ROOT / self.name.partition("::")[0]
 
     @property
     def function(self):
         return self.name.rpartition("::")[2].partition("[")[0]
 
     def expected_failure(self, raises):
-        return pytest.mark.xfail(reason="a known issue", raises=raises, strict="chance" not in self.marks)
+        return pytest.mark.xfail(reason="a known issue", raises=raises, strict=not self.is_chance)
 
 
 def listed():
@@ -69,13 +63,10 @@ def strike(names):
     unknown = set(names) - {bug.name for bug in listed()}
     if unknown:
         sys.exit(f"{LIST} does not name {', '.join(sorted(unknown))}")
-    for bug in listed():
-        if bug.name in names and bug.is_case:
-            bug.file.unlink(missing_ok=True)
 
     def stays(line):
         bug = Bug.parse(line)
-        return bug is None or (bug.name not in names and bug.file.exists())
+        return bug is None or bug.name not in names
 
     LIST.write_text("".join(filter(stays, LIST.read_text().splitlines(keepends=True))))
     still_open = {bug.name for bug in listed()}

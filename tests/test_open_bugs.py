@@ -5,7 +5,6 @@ import os
 import re
 import signal
 import subprocess
-import sys
 
 import pytest
 
@@ -13,38 +12,28 @@ import open_bugs
 
 BUGS = open_bugs.listed()
 LIMIT_S = 420
-SLOW_LIMIT_S = 1200
 
 
 class BugShows(Exception):
-    """The only failure that is expected. Any other means that the case could not judge."""
+    """The only failure that is expected. Any other means that the test could not judge."""
 
 
 def pytest_generate_tests(metafunc):
-    if "bug" not in metafunc.fixturenames:
-        return
-    params = []
-    for bug in BUGS:
-        if bug.is_case if metafunc.function is test_case else bug.is_rust:
-            marks = [getattr(pytest.mark, mark) for mark in bug.marks & {"root", "slow"}]
-            if not metafunc.config.getoption("control"):
-                marks.append(bug.expected_failure(raises=BugShows))
-            params.append(pytest.param(bug, marks=marks, id=" ".join([bug.name, *bug.arguments])))
-    metafunc.parametrize("bug", params)
+    if "bug" in metafunc.fixturenames:
+        params = [
+            pytest.param(bug, marks=bug.expected_failure(raises=BugShows), id=bug.name)
+            for bug in BUGS
+            if bug.is_rust
+        ]
+        metafunc.parametrize("bug", params)
 
 
-def control_arguments(bug):
-    if named := re.search(r"Control: `([^`]+)`", bug.file.read_text()):
-        return named[1].split()
-    return ["control" if bug.file.parent.name in ("launch", "transports") else "--control"]
-
-
-def run(argv, log, limit_s, **variables):
+def run(argv, log):
     """The exit code and the output. Ends whatever the program leaves running."""
     with log.open("w") as output:
         process = subprocess.Popen(
             ["env", "--default-signal", *argv],
-            env=os.environ | variables,
+            env=os.environ | {"MAKEFLAGS": ""},
             cwd=open_bugs.ROOT,
             stdin=subprocess.DEVNULL,
             stdout=output,
@@ -52,7 +41,7 @@ def run(argv, log, limit_s, **variables):
             start_new_session=True,
         )
     try:
-        process.wait(limit_s)
+        process.wait(LIMIT_S)
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
@@ -61,24 +50,9 @@ def run(argv, log, limit_s, **variables):
     return process.returncode, printed
 
 
-@pytest.mark.timeout(SLOW_LIMIT_S + 30)
-def test_case(bug, tmp_path, request):
-    argv = [sys.executable, "-B", "-u", bug.file, *bug.arguments]
-    variables = {"OMP_NUM_THREADS": "1", "XDG_CACHE_HOME": str(tmp_path / "cache")}
-    if request.config.getoption("control"):
-        argv += control_arguments(bug)
-        variables["CONTROL"] = "1"
-    limit_s = SLOW_LIMIT_S if "slow" in bug.marks else LIMIT_S
-    code, printed = run(argv, tmp_path / "log", limit_s, **variables)
-    # Python exits with 1 too, if a script cannot even start.
-    if code == 1 and (seen := re.search(r"^BUG: (.*)", printed, re.MULTILINE)):
-        raise BugShows(seen[1])
-    assert code == 0, "the case could not judge"
-
-
 def test_ignored_rust_test(bug, tmp_path):
     argv = ["cargo", "test", "--workspace", "--all-targets", "--", "--ignored", bug.function]
-    code, printed = run(argv, tmp_path / "log", LIMIT_S, MAKEFLAGS="")
+    code, printed = run(argv, tmp_path / "log")
     verdicts = re.findall(rf"^test (?:\S+::)?{bug.function} \.\.\. (ok|FAILED)", printed, re.MULTILINE)
     if verdicts == ["FAILED"]:
         raise BugShows(bug.name)
@@ -89,11 +63,19 @@ if not any(bug.is_rust for bug in BUGS):
     del test_ignored_rust_test  # Pytest would report it as skipped.
 
 
-def test_the_list_names_every_case_and_nothing_that_is_gone():
-    assert {bug.file for bug in BUGS if bug.is_case} == set(open_bugs.CASES.glob("*/[a-z]*.py"))
-    assert len({(bug.name, bug.arguments) for bug in BUGS}) == len(BUGS)
+def test_the_list_names_each_test_once_and_none_that_is_gone():
+    assert len({bug.name for bug in BUGS}) == len(BUGS)
     for bug in BUGS:
-        assert bug.is_case or re.search(rf"\b(def|fn) {bug.function}\(", bug.file.read_text()), bug.name
+        assert re.search(rf"\b(def|fn) {bug.function}\(", bug.file.read_text()), bug.name
+
+
+def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
+    ignored = {
+        (file, function)
+        for file in open_bugs.ROOT.glob("crates/**/*.rs")
+        for function in re.findall(r'#\[ignore = "a known issue"\].*?fn (\w+)', file.read_text(), re.DOTALL)
+    }
+    assert ignored == {(bug.file, bug.function) for bug in BUGS if bug.is_rust}
 
 
 def test_the_readme_tells_of_every_open_bug_and_of_no_other():
