@@ -113,8 +113,9 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Bugs
 
 One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bug. Tests have replaced those, and the history of `tests/bugs/` has them.
 
-- [Open bugs](open-bugs.md): the cause of each known issue that has no entry of its own
+- [Open bugs](open-bugs.md): the cause of each known issue
 
 ### Trainers
 
@@ -220,6 +221,7 @@ One entry for each bug: how it showed, what caused it, how it was fixed, and whi
 - [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
 - [A wipe after an install](bug-a-wipe-after-an-install.md)
 - [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
+- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md), which is fixed in part
 - [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
 - [A crash as Python exits](bug-a-crash-as-python-exits.md)
 - [A folder whose name is not UTF-8](bug-a-folder-that-is-not-utf8.md)

@@ -11,4 +11,4 @@ Such a file is noted with no version, so the next start hashes it again, even if
 
 **Cost.** A `stat` for each local file, and a second pass over those that were touched, or lie on a server that gives no version.
 
-**Tests.** `a_file_that_is_replaced_while_it_is_indexed_…`, `a_file_that_is_only_copied_…` and `a_link_that_led_elsewhere_…` in folders.rs; `test_a_web_file_with_no_version_that_changes_…` in test_stores.py.
+**Tests.** `a_file_that_is_replaced_while_it_is_indexed_gives_no_mixture_of_the_two`, `a_file_that_is_only_copied_while_it_is_indexed_is_taken` and `a_link_that_led_elsewhere_only_while_it_was_indexed_is_noticed` in folders.rs; `test_a_web_file_with_no_version_that_changes_while_it_is_indexed_is_refused` in test_stores.py.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_master_with_no_record_takes_over_while_a_file_is_changed_but_begins_no_job` in `tests/test_two_masters.py`.
 
-**Cases.** `masters/replacement_exits_on_changed_file`.
+**Cases.** `promises/replacement_exits_on_changed_file`.

@@ -10,4 +10,4 @@ Cases: `disk/trainer_not_told_of_small_disk`, `disk/validation_waits_for_room_un
 
 **Cost.** None.
 
-**Tests.** The two tests in `test_blocked.py` whose names have `does_not_fit`.
+**Tests.** `test_a_removed_workers_trainer_is_told_that_its_slice_does_not_fit` and `test_a_trainer_is_told_that_the_validation_part_does_not_fit_beside_its_slice` in `tests/test_blocked.py`.

@@ -16,6 +16,7 @@ Any worker can cause an election, or make a master wait that has yet to lead.
 
 **Cost.** About 70 bytes for each worker and release, with credentials only. A command, if the record is lost just as the version or the credentials change.
 
-**Tests.** `crates/node/tests/forgeries.rs`.
+**Tests.** In `crates/node/tests/forgeries.rs`: `a_release_that_no_master_made_does_not_replace_the_record`, `only_a_proposal_that_a_master_made_is_completed`,
+`a_made_up_term_leaves_room_to_count_on` and `a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery`.
 
 **Cases.** `security/forged_release`, `security/forged_vote`, `security/forged_term`.

@@ -14,7 +14,7 @@ a corpus that reads as before is the same job with no flag. A manifest under oth
 **Cost.** Every corpus is indexed once more. The test goes by names: a split called `B` is missed, and a tree with both `train.py` and `test.py` needs
 `--train-on '*'`.
 
-**Tests.** `test_held_out_data_is_refused_until_the_user_says_what_it_is_for` and `test_an_exclusion_that_matches_nothing_…` in test_selection.py, the
+**Tests.** `test_held_out_data_is_refused_until_the_user_says_what_it_is_for` and `test_an_exclusion_that_matches_nothing_is_refused_unless_its_job_has_begun` in test_selection.py, the
 layouts in `held_out.rs`, and the last two of test_stored_state.py, whose ids come from 0.1.0 itself.
 
 **Found later.** `training_data/val.jsonl` was trained on, since the first plain name in a path decided. That is right only above classes, and rows have none.

@@ -11,7 +11,7 @@ listing is refused. A file with no version is never taken for unchanged, and a n
 
 **Cost.** Files with no version are read at every start of a job.
 
-**Tests.** `a_link_to_a_folder_above_…` in crates/corpus/tests/corpus/folders.rs; `test_a_listing_that_the_store_cannot_finish_is_refused` and
+**Tests.** `a_link_to_a_folder_above_brings_in_nothing_from_beside_the_corpus` in crates/corpus/tests/corpus/folders.rs; `test_a_listing_that_the_store_cannot_finish_is_refused` and
 `test_a_change_that_keeps_a_web_files_size_and_date_is_seen` in test_stores.py.
 
 **Cases.** `corpus/link_above_the_corpus`, `corpus/s3_listing_cut_short`, `corpus/web_file_change_unseen`.

@@ -14,7 +14,7 @@ furthest status seen.
 
 **Cost.** A sender that is started by hand with a manifest and a mistyped folder warns and waits, where it used to exit.
 
-**Tests.** `test_machines_that_share_a_folder_*`, `test_ranks_are_told_*` and `test_the_report_is_of_whichever_master_led` in tests/test_run.py;
+**Tests.** `test_machines_that_share_a_folder_which_locks_do_not_guard_are_told`, `test_ranks_are_told_if_each_machine_took_itself_for_the_only_one` and `test_the_report_is_of_whichever_master_led` in tests/test_run.py;
 `test_a_run_folder_of_another_job_that_has_lost_its_record` and `test_a_reader_that_has_gone_is_no_error` in tests/test_bad_input.py.
 
 The last in tests/test_run.py; `test_a_sender_that_restarts_while_the_corpus_is_missing_waits_for_it` in tests/test_blocked.py.

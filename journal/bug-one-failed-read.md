@@ -10,4 +10,4 @@ A reply with no ETag that breaks off is asked for twice more.
 
 **Cost.** Such a sender stages one file at a time.
 
-**Tests.** `test_a_sender_that_has_to_stage_a_changed_file_waits_for_it` in test_blocked.py; `test_bad_replies_stop_indexing_…` and `test_indexing_asks_again_…` in test_stores.py.
+**Tests.** `test_a_sender_that_has_to_stage_a_changed_file_waits_for_it` in test_blocked.py; `test_bad_replies_stop_indexing_and_only_delay_a_sender_that_stages` and `test_indexing_asks_again_for_a_reply_that_breaks_off` in test_stores.py.

@@ -10,7 +10,7 @@ before the library sees it.
 
 **Cost.** A schema may nest 128 deep.
 
-**Tests.** `test_a_schema_that_nests_without_end_is_named` and `test_a_bomb_whose_footer_hides_its_size_…` in test_bad_files.py.
+**Tests.** `test_a_schema_that_nests_without_end_is_named` and `test_a_bomb_whose_footer_hides_its_size_is_named_before_it_takes_all_memory` in test_bad_files.py.
 
 **Found later.** A count in a dictionary's header, or at the start of a run of deltas, had the library reserve up to 8 TB. `parquet_pages.rs` checks those
 first, and unpacks such pages twice to do so. It goes by the pages' own headers: at first it went by the encodings that the footer lists, which can lie too. The test is `test_a_page_that_overstates_its_count_is_named`.

@@ -11,6 +11,6 @@ again. `formats/parquet_types.rs` gives the library pyarrow's types, with no dic
 **Cost.** Such a corpus makes another job than under 0.1.0, whose jobs need `--corpus-rules 0.1.0`.
 
 **Tests.** `test_rows_have_the_columns_that_they_were_partitioned_by`, `test_parquet_reads_as_in_pyarrow_however_its_types_were_stored` and
-`test_parquet_with_a_dictionary_of_any_type_…` in test_formats.py.
+`test_parquet_with_a_dictionary_of_any_type_reads_as_in_pyarrow` in test_formats.py.
 
 **Cases.** `corpus/hive_columns_dropped`, `corpus/parquet_values_differ`.

@@ -12,7 +12,7 @@ program.
 
 **Cost.** Old copies stay on the disk a little longer. A newer zstd can be taken only beside this one.
 
-**Tests.** `a_job_on_an_earlier_corpus_leaves_…` and `a_copy_that_cannot_be_read_is_made_again` in crates/corpus/tests/corpus/staging.rs;
+**Tests.** `a_job_on_an_earlier_corpus_leaves_the_copies_of_the_present_one_alone` and `a_copy_that_cannot_be_read_is_made_again` in crates/corpus/tests/corpus/staging.rs;
 `the_encoder_gives_the_same_bytes_as_ever` in crates/compression.
 
 **Cases.** `corpus/old_job_deletes_staging`, `corpus/unreadable_staged_copy`, `corpus/zstd_update_strands_job`.

@@ -16,6 +16,6 @@ name hides them. A shard is hashed as it is read, and the manifest notes what it
 **Found later.** A prefix inside a table in a bucket passed, as did a shard whose index had only BLAKE2 or SHA3-224, and a `DatasetDict` that had lost a
 whole split. Any `metadata/*.metadata.json` above a corpus passed for Iceberg's log. And the remedy for a missing shard led nowhere: its `--exclude` was
 refused for matching nothing, since that was judged before the records were read. The tests are `assert_tables_are_refused` in test_stores.py,
-`a_folder_inside_a_table_is_refused` in conformance.rs, and `test_what_a_record_lists_…` and `test_a_file_that_only_ends_like_…` in test_bad_files.py.
+`a_folder_inside_a_table_is_refused` in conformance.rs, and `test_what_a_record_lists_is_missed_until_it_is_excluded` and `test_a_file_that_only_ends_like_icebergs_log_makes_no_table` in test_bad_files.py.
 
 **Cases.** `corpus/datasets_stale_shards`, `corpus/delta_dead_files`, `corpus/mds_not_held_to_index`, `corpus/mds_rows_twice`.

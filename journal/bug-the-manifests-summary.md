@@ -8,6 +8,6 @@
 
 **Cost.** A damaged length can make a process read the whole manifest before it is refused.
 
-**Tests.** The last two in crates/corpus/src/manifest/tests.rs.
+**Tests.** `a_forged_summary_names_no_staged_file_outside_the_corpus` and `a_summary_may_list_any_number_of_staged_files` in crates/corpus/src/manifest/tests.rs.
 
 **Cases.** `corpus/forged_manifest_path`, `corpus/too_many_staged_files`.
