@@ -259,15 +259,21 @@ def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tm
     assert list((public / "run-0").iterdir()) == []
 
 
-@pytest.mark.root
-def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
+@contextlib.contextmanager
+def other_users_socket(folder_mode, socket_mode):
     # Both users must be able to reach it, which they cannot under tmp_path.
     with tempfile.TemporaryDirectory(dir="/tmp") as public, socket.socket(socket.AF_UNIX) as impostor:
-        os.chmod(public, 0o777)
+        os.chmod(public, folder_mode)
         with as_user(OTHER_USER):
             impostor.bind(path := f"{public}/worker.sock")
             impostor.listen()
-        os.chmod(path, 0o666)
+        os.chmod(path, socket_mode)
+        yield path
+
+
+@pytest.mark.root
+def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
+    with other_users_socket(folder_mode=0o777, socket_mode=0o666) as path:
         with as_user(OTHER_USER - 1):
             connect(path)
         give_away(path)
@@ -278,14 +284,9 @@ def test_a_trainer_talks_to_another_users_socket_only_as_one_of_its_group():
 @pytest.mark.root
 @pytest.mark.parametrize("trainer", [0, OTHER_USER - 1], ids=["root", "one of his group"])
 def test_no_trainer_talks_to_a_planted_socket(trainer):
-    with tempfile.TemporaryDirectory(dir="/tmp") as public, socket.socket(socket.AF_UNIX) as impostor:
-        os.chmod(public, 0o1777)
-        with as_user(OTHER_USER):
-            impostor.bind(path := f"{public}/worker.sock")
-            impostor.listen()
-        os.chmod(path, 0o660)
-        with contextlib.suppress(Unreachable), as_user(trainer):
-            assert not connect(path)
+    planted = other_users_socket(folder_mode=0o1777, socket_mode=0o660)
+    with planted as path, contextlib.suppress(Unreachable), as_user(trainer):
+        assert not connect(path)
 
 
 @pytest.mark.root

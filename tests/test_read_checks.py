@@ -674,6 +674,12 @@ def test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch(dataset)
     assert len(set(depths[1:])) == 1
 
 
+def assert_two_ranks_go_on(cluster, folder, loop):
+    socket = cluster.socket("w0")
+    run_group(folder, loop, [socket] * 2)
+    assert Path(socket).with_name("went_on").exists()
+
+
 def stop_a_sampler_half_way(rank, socket):
     dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
     dataset.set_epoch(0)
@@ -685,9 +691,7 @@ def stop_a_sampler_half_way(rank, socket):
 
 
 def test_a_sampler_with_no_length_and_a_seed_for_each_rank_may_stop_half_way(up, large_corpus, tmp_path):
-    socket = up(1, corpus=large_corpus).socket("w0")
-    run_group(tmp_path, stop_a_sampler_half_way, [socket] * 2)
-    assert Path(socket).with_name("went_on").exists()
+    assert_two_ranks_go_on(up(1, corpus=large_corpus), tmp_path, stop_a_sampler_half_way)
 
 
 def end_an_iterable_half_way(rank, socket):
@@ -701,9 +705,7 @@ def end_an_iterable_half_way(rank, socket):
 
 
 def test_an_iterable_with_a_seed_for_each_rank_may_end_half_way(up, large_corpus, tmp_path):
-    socket = up(1, corpus=large_corpus).socket("w0")
-    run_group(tmp_path, end_an_iterable_half_way, [socket] * 2)
-    assert Path(socket).with_name("went_on").exists()
+    assert_two_ranks_go_on(up(1, corpus=large_corpus), tmp_path, end_an_iterable_half_way)
 
 
 @in_any_processes
@@ -758,9 +760,7 @@ def stop_a_loop_half_way(rank, socket):
 
 
 def test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way(up, large_corpus, tmp_path):
-    socket = up(1, corpus=large_corpus).socket("w0")
-    run_group(tmp_path, stop_a_loop_half_way, [socket] * 2)
-    assert Path(socket).with_name("went_on").exists()
+    assert_two_ranks_go_on(up(1, corpus=large_corpus), tmp_path, stop_a_loop_half_way)
 
 
 def test_a_division_with_no_loader_raises_in_a_jobs_only_epoch(up):

@@ -260,11 +260,15 @@ def test_another_jobs_master_on_the_address_costs_no_node_its_life_or_its_sample
     assert cluster.status()["epochs"][-1]["fetch_bytes"] == 0
 
 
-def test_a_folder_of_an_earlier_run_does_not_rewrite_the_job(up, corpus):
-    earlier = up(2)
+def stopped_after_four_epochs(cluster):
     for epoch in range(4):
-        earlier.epoch(epoch)
-    earlier.stop()
+        cluster.epoch(epoch)
+    cluster.stop()
+    return cluster
+
+
+def test_a_folder_of_an_earlier_run_does_not_rewrite_the_job(up, corpus):
+    earlier = stopped_after_four_epochs(up(2))
     cluster = up(4)
     cluster.epoch(0)
     own_folder = flag(cluster, "w0", "--dir")
@@ -457,10 +461,7 @@ def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
 
 
 def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
-    earlier = up(3)
-    for epoch in range(4):
-        earlier.epoch(epoch)
-    earlier.stop()
+    earlier = stopped_after_four_epochs(up(3))
     cluster = up(3)
     cluster.epoch(0)
     standby = describe_second_master(cluster)
