@@ -34,6 +34,7 @@ RULES = {
     "needs_nobody": "B3 D9 D13 D38",
     "advice_works": "D29 D91",
     "trained_once": "D20 D66 D68",
+    "all_epochs": "D68 D99",
     "launch_goes_on": "D74 D76",
     "launch_ends": "D74 D79",
     "nothing_left": "D75",
@@ -65,17 +66,19 @@ class Record:
         self.job, self.end = self.of["job"][0], max(event["t"] for event in events)
         self.corpus, self.settings = self.job["corpus"], self.job["settings"]
 
+    def round_at(self, t):
+        return [it for it in [{"t": 0, "name": "start"}, *self.of["round"]] if it["t"] <= t][-1]
+
     def breaches(self):
         found = [
             breach for name in dir(self) if name.startswith("check_") for breach in getattr(self, name)()
         ]
-        rounds = [{"t": 0, "name": "start"}] + self.of["round"]
         return [
             {
                 "rule": rule,
                 "promises": RULES[rule],
                 "t": t,
-                "round": [r["name"] for r in rounds if r["t"] <= t][-1],
+                "round": self.round_at(t)["name"],
                 "text": text,
             }
             for rule, t, text in sorted(found, key=lambda b: b[1])
@@ -448,21 +451,51 @@ class Checker(Record):
 class LaunchChecker(Record):
     """Judges a job under `reshuffle run`."""
 
-    def check_ledger(self):
-        most_ranks = max((trained["ranks"] for trained in self.of["trained"]), default=0)
-        for ledger in self.of["ledger"]:
-            for epoch in range(ledger["resume_at"]):
-                items = ledger["epochs"].get(str(epoch), [])
-                keys = {key for key, _ in items}
-                missed, repeated = len(self.corpus.keys() - keys), len(items) - len(keys)
-                if missed or repeated >= most_ranks:  # The tail is padded.
+    def check_weights(self):
+        """Follows every line of descent of the weights, also those that a restart has dropped. An epoch ends
+        with the step that brings its last sample, and only that step may repeat any, to pad the tail.
+        """
+        count = len(self.corpus)
+        held = {None: (0, frozenset())}  # By the weights' name: whole epochs, and the samples of the next.
+        for step in self.of["step"]:
+            t, places = step["t"], step["places"]
+            if step["before"] not in held:
+                yield "trained_once", t, "a step began with weights that no step had made"
+            state, held[step["after"]] = held.get(step["before"]), None  # Say nothing of what descends.
+            if count in places:
+                yield "right_bytes", t, f"epoch {step['epoch']} was trained on wrong bytes"
+            elif state:
+                epoch, before = state
+                after = before | set(places)
+                repeated, is_last = len(before) + len(places) - len(after), len(after) == count
+                if step["epoch"] != epoch or repeated >= (step["ranks"] if is_last else 1):
                     yield (
                         "trained_once",
-                        ledger["t"],
-                        f"epoch {epoch} missed {missed} and repeated {repeated}",
+                        t,
+                        f"weights with {epoch} epochs and {len(before)} samples of {count} took a step "
+                        f"on {len(places)} samples of epoch {step['epoch']}, of which {repeated} came again",
                     )
-                if any(self.corpus.get(key, [None])[0] != digest for key, digest in items):
-                    yield "right_bytes", ledger["t"], f"epoch {epoch} was trained on wrong bytes"
+                else:
+                    held[step["after"]] = (epoch + 1, frozenset()) if is_last else (epoch, after)
+        for goal in self.of["goal"]:
+            ends = [held.get(it["weights"]) for it in self.of["finished"] if it["t"] > goal["t"]]
+            found = [(epochs, len(samples)) for epochs, samples in filter(None, ends)]
+            if not ends or set(found) - {(goal["epochs"], 0)}:
+                yield "all_epochs", goal["t"], f"{goal['epochs']} epochs ended on (epochs, samples) {found}"
+
+    def check_errors(self):
+        """A program that is right is told only that it has lost its worker or its place."""
+        for error in self.of["error"]:
+            was_away = any(
+                error["host"] in it["hosts"] and it["what"] in ("cut off", "frozen")
+                for it in self.of["fault"]
+                if self.round_at(error["t"])["t"] <= it["t"] < error["t"]
+            )
+            if (
+                error["error"]
+                not in ["Unreachable", "Removed", "MembershipMismatch"] + ["SliceExpired"] * was_away
+            ):
+                yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
 
     def check_launches(self):
         for expect in self.of["expect"]:

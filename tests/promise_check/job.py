@@ -22,6 +22,7 @@ SIZE = int(os.environ.get("PROMISE_CHECK_MEMBERS", 5))
 WORKERS = [f"w{i}" for i in range(SIZE + 1)]  # The last one is no member at first.
 HOSTS = ["m0", "m1", "m2", "s0", "s1", "r0", "r1", "etcd", *WORKERS]
 IP = {host: f"10.9.0.{i + 1}" for i, host in enumerate(HOSTS)}
+ETCD = f"http://{IP['etcd']}:2379"
 RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
 EVICT_AFTER = 6
 OWN_DISK = ["m0", "m1", "w2", "w3"]  # These can lose their power alone. The others share one disk.
@@ -38,6 +39,11 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 def sh(*argv, text=None):
     return subprocess.run(list(map(str, argv)), input=text, text=True, check=True, capture_output=True).stdout
+
+
+def etcd_argv(folder):
+    urls = ["--listen-client-urls", ETCD, "--advertise-client-urls", ETCD]
+    return ["etcd", "--data-dir", folder, *urls, "--log-level", "error"]
 
 
 def mounts_of(process):
@@ -255,19 +261,9 @@ class Job:
         return (self.root if host == "etcd" else self.disks.get(host, self.disks["shared"]).path) / host
 
     def argv(self, host):
-        s, folder, etcd = self.settings, self.folder(host), f"http://{IP['etcd']}:2379"
+        s, folder = self.settings, self.folder(host)
         if host == "etcd":
-            return [
-                "etcd",
-                "--data-dir",
-                folder,
-                "--listen-client-urls",
-                etcd,
-                "--advertise-client-urls",
-                etcd,
-                "--log-level",
-                "error",
-            ]
+            return etcd_argv(folder)
         corpus, master = ["--corpus", self.root / "corpus", *self.selection], ["--master", self.addresses()]
         if host == self.liar:
             master[1] = ",".join(f"{IP[host]}:{7500 + i}" for i in range(len(self.masters)))
@@ -283,7 +279,7 @@ class Job:
                 *corpus,
                 "--evict-after",
                 f"{EVICT_AFTER}s",
-                *["--etcd", etcd] * s["etcd"],
+                *["--etcd", ETCD] * s["etcd"],
                 *(
                     word
                     for flag in ["seed", "transport", "scheme", "spare", "rate", "loss"]

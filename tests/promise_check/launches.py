@@ -1,5 +1,5 @@
-"""PyTorch trainers under `reshuffle run` and torchrun, on machines that fail, and a scheduler that launches
-them again.
+"""Real trainers under `reshuffle run` and torchrun, on machines that fail, and a scheduler that launches them
+again.
 """
 
 import contextlib
@@ -13,10 +13,12 @@ import sys
 import time
 from pathlib import Path
 
-from job import IP, WORKERS, Disk, sh, write_corpus
+from checker import load
+from job import ETCD, IP, WORKERS, Disk, etcd_argv, sh, write_corpus
 from rounds import until
 
 MACHINES = WORKERS[:5]
+FRAMEWORKS = ["ddp", "epoch_loader", "accelerate", "lightning", "transformers"]
 EVICT_AFTER_S, LAUNCH_TIMEOUT_S = 15, 30
 BOUND_S = 150  # PyTorch's own timeouts, of 30 s, may follow each other.
 
@@ -39,16 +41,18 @@ def send(pids, number):
 class Site:
     def __init__(self, root, settings):
         self.root, self.settings, self.rng = root, settings, random.Random(settings["seed"])
-        self.runs, self.hosts, self.launches = {}, [], 0
+        self.runs, self.hosts, self.launches, self.etcd = {}, [], 0, None
 
     def __enter__(self):
         corpus = write_corpus(self.root / "corpus", self.settings, self.rng)
         self.note("job", settings=self.settings, corpus=corpus)
         sh("reshuffle", "credentials", self.root / "keys")
         self.disks = {host: Disk(self.root / host) for host in MACHINES}
+        self.start_etcd()
         return self
 
     def __exit__(self, *_):
+        self.kill_etcd()
         for host in MACHINES:
             self.kill(host)
             for log in self.disks[host].path.glob("*/*/logs/*.log"):
@@ -59,33 +63,49 @@ class Site:
             for line in log.read_text(errors="replace").splitlines():
                 if "panicked" in line:
                     self.note("exit", node=log.stem, code="a panic", text=line)
-        if (self.root / "checkpoint").exists():
-            saved = json.loads((self.root / "checkpoint").read_text())
-            self.note("ledger", epochs=saved["ledger"], resume_at=saved["state"]["resume_at"])
         self.note("end")
 
     def note(self, kind, **fields):
         with (self.root / "record.jsonl").open("a") as record:
             record.write(json.dumps({"kind": kind, "t": time.monotonic(), **fields}) + "\n")
 
-    def launch(self, hosts=None):
-        """On three or four machines. The first is the head."""
-        self.hosts = hosts or self.rng.sample(MACHINES, self.rng.choice([3, 4]))
+    def start_etcd(self):
+        if self.settings["etcd"]:
+            with (self.root / "etcd.log").open("a") as log:
+                argv = ["ip", "netns", "exec", "etcd", *etcd_argv(self.root / "etcd")]
+                self.etcd = subprocess.Popen(argv, stdout=log, stderr=log)
+
+    def kill_etcd(self, wipes=False):
+        if self.etcd:
+            self.etcd.kill()
+            self.etcd.wait()
+        if wipes:
+            shutil.rmtree(self.root / "etcd", ignore_errors=True)
+
+    def launch(self, hosts=None, without=None):
+        """On three or four machines. The first has torchrun's store. It is also the head, unless the launch
+        is one that can outlive its head.
+        """
+        machines = [host for host in MACHINES if host != without]
+        self.hosts = hosts or self.rng.sample(machines, self.rng.choice([3, 4]))
+        self.head = self.hosts[self.settings["is_elastic"] and self.settings["masters"] > 1]
         self.launches += 1
         self.ranks = self.rng.choice([1, 1, 2])
-        self.note("launch", hosts=self.hosts)
+        self.note("launch", hosts=self.hosts, head=self.head)
         for host in self.rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
 
     def start(self, host):
-        settings, head = self.settings, self.hosts[0]
+        settings, store = self.settings, self.hosts[0]
         flags = f"--evict-after {EVICT_AFTER_S}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
         flags += "".join(f" --{name} {settings[name]}" for name in ["seed", "transport", "scheme", "spare"])
+        flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
+        flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
         if settings["is_elastic"]:
-            place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {head}:29400"
+            place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             place += " --rdzv-conf last_call_timeout=5,join_timeout=30,read_timeout=30"
         else:
-            place = f"--nnodes {len(self.hosts)} --node-rank {self.hosts.index(host)} --master-addr {head}"
+            place = f"--nnodes {len(self.hosts)} --node-rank {self.hosts.index(host)} --master-addr {store}"
             place += " --rdzv-conf timeout=30"
         machine = ["ip", "netns", "exec", host, "unshare", "--uts"]
         machine += ["sh", "-c", 'hostname "$0" && exec "$@"', host]
@@ -113,42 +133,59 @@ class Site:
         for host in MACHINES:
             sh("ip", "link", "set", host, "master", "br0")
 
-    def cut_power(self, host):
+    def cut_power(self, *hosts):
         """Nobody is told, and what was not synced is lost."""
-        self.note("fault", what="power cut", hosts=[host])
-        self.unplug(host)
-        send(processes(host), signal.SIGSTOP)
-        with self.disks[host].power_cut():
-            self.kill(host)
+        self.note("fault", what="power cut", hosts=hosts)
+        for host in hosts:
+            self.unplug(host)
+            send(processes(host), signal.SIGSTOP)
+        for host in hosts:
+            with self.disks[host].power_cut():
+                self.kill(host)
+
+    def wipe(self, host):
+        self.note("fault", what="blank disk", hosts=[host])
+        shutil.rmtree(self.disks[host].path / "dir", ignore_errors=True)
+
+    def epochs(self):
+        """How many have been trained to their end. One that was trained again counts again."""
+        return (self.root / "record.jsonl").read_text().count('"kind": "trained"')
 
     def goes_on(self):
         """Waits for two more epochs."""
         self.note("expect", rule="launch_goes_on", bound=BOUND_S)
+        wanted = self.epochs() + 2
+        return until(lambda: time.sleep(0.1) or self.epochs() >= wanted, BOUND_S)
 
-        def epochs():
-            return (self.root / "record.jsonl").read_text().count('"kind": "trained"')
-
-        wanted = epochs() + 2
-        return until(lambda: time.sleep(0.1) or epochs() >= wanted, BOUND_S)
-
-    def ends(self, outcome):
-        """Waits for every `run` to end. `outcome` is "failure", "success" or "any"."""
-        self.note("expect", rule="launch_ends", bound=BOUND_S, hosts=list(self.runs), outcome=outcome)
+    def ends(self, outcome, hosts=None):
+        """Waits for `run` to end there, or everywhere. `outcome` is "failure", "success" or "any"."""
+        runs = {host: self.runs[host] for host in hosts or self.runs}
+        self.note("expect", rule="launch_ends", bound=BOUND_S, hosts=list(runs), outcome=outcome)
         deadline = time.monotonic() + BOUND_S
-        for host, run in list(self.runs.items()):
+        for host, run in runs.items():
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self.note("ended", host=host, code=run.wait(max(0, deadline - time.monotonic())))
                 until(lambda host=host: not processes(host), 10)
                 if left := processes(host):
                     self.note("left", host=host, processes=list(map(" ".join, left.values())))
-        for host in list(self.runs):
+        for host in runs:
             self.kill(host)
         self.plug_in()
+
+    def ends_well(self):
+        """A machine that was about to join an elastic launch finds nobody left."""
+        self.ends("any" if self.settings["is_elastic"] else "success")
+
+    def stop(self):
+        """The trainers stop by themselves after their next batch, and save."""
+        (self.root / "stop").touch()
+        self.ends_well()
+        (self.root / "stop").unlink()
 
 
 def node_dies(site):
     for _ in range(site.rng.randint(1, 3)):
-        host = site.rng.choice([site.hosts[0], *site.runs])
+        host = site.rng.choice([site.head, *site.runs])
         roles = ("master", "sender", "relay", "worker")
         if nodes := [(argv[1], pid) for pid, argv in processes(host).items() if set(argv[1:2]) & set(roles)]:
             role, pid = site.rng.choice(sorted(nodes))
@@ -188,39 +225,121 @@ def preempted(site):
     site.launch()
 
 
-def machine_lost(site):
-    """It comes back with its disk or a blank one: into an elastic launch, and else perhaps into the next."""
-    host = site.rng.choice(site.hosts)
-    site.cut_power(host)
-    if site.rng.random() < 0.4:
-        shutil.rmtree(site.disks[host].path / "dir", ignore_errors=True)
-    if site.settings["is_elastic"] and host != site.hosts[0]:
-        if site.rng.random() < 0.6:
-            time.sleep(2)
-            site.goes_on()
-        site.plug_in()
-        site.start(host)
-        time.sleep(15)
-    else:
+def stopped(site):
+    site.stop()
+    site.launch()
+
+
+def recover(site, host, waits=True):
+    """An elastic launch goes on without the machine, and takes it back. Any other ends, and is made again."""
+    if not site.settings["is_elastic"] or host == site.hosts[0]:
         site.ends("failure")
         site.launch()
+        return
+    if waits or host == site.head:
+        time.sleep(2)
+        site.goes_on()
+    site.plug_in()
+    if host == site.head:
+        preempted(site)
+    else:
+        site.kill(host)
+        site.start(host)
+        time.sleep(15)
+
+
+def machine_lost(site):
+    """It comes back with its disk or a blank one: into an elastic launch, and else perhaps into the next."""
+    site.cut_power(host := site.rng.choice(site.hosts))
+    if site.rng.random() < 0.4:
+        site.wipe(host)
+    recover(site, host, waits=site.rng.random() < 0.6)
 
 
 def lost_at_the_start(site):
     preempted(site)
     time.sleep(site.rng.uniform(0, 6))
     site.cut_power(host := site.rng.choice(site.hosts))
-    if site.settings["is_elastic"] and host != site.hosts[0]:
+    if host == site.head:  # It has yet to bring the others together, perhaps.
+        send([run.pid for run in site.runs.values() if host != site.hosts[0]], signal.SIGTERM)
+        host = site.hosts[0]
+    recover(site, host)
+
+
+def cut_off(site):
+    """For longer than every timeout, while all on the machine runs on."""
+    site.note("fault", what="cut off", hosts=[host := site.rng.choice(site.hosts)])
+    site.unplug(host)
+    recover(site, host)
+
+
+def earlier_launch_wakes(site):
+    """One machine is frozen while the others are launched again without it."""
+    site.note("fault", what="frozen", hosts=[host := site.rng.choice(site.hosts)])
+    send(processes(host), signal.SIGSTOP)
+    others = [it for it in site.runs if it != host]
+    send([site.runs[it].pid for it in others], signal.SIGTERM)
+    site.ends("failure", others)
+    site.launch(without=host)
+    if site.rng.random() < 0.5:
         site.goes_on()
-        site.plug_in()
-        site.start(host)
-        time.sleep(15)
     else:
-        site.ends("failure")
-        site.launch()
+        time.sleep(site.rng.uniform(0, 8))
+    send(processes(host), signal.SIGCONT)
+    if site.settings["is_elastic"]:  # It may rightly join.
+        time.sleep(10)
+        site.runs[host].terminate()
+    site.ends("failure", [host])
 
 
-ROUNDS = {node_dies: 2, blip: 2, rank_dies: 1, preempted: 2, machine_lost: 2, lost_at_the_start: 1}
+def blackout(site):
+    """All machines lose their power. Some come back blank, and so may etcd."""
+    site.cut_power(*site.runs)
+    site.kill_etcd(wipes=site.rng.random() < 0.3)
+    for host in MACHINES:
+        if site.rng.random() < 0.2:
+            site.wipe(host)
+    site.plug_in()
+    site.start_etcd()
+    site.launch()
+
+
+def samples_damaged(site):
+    """A running worker's samples are deleted or written over."""
+    host, deletes = site.rng.choice(list(site.runs)), site.rng.random() < 0.4
+    site.note("fault", what="delete samples" if deletes else "damage samples", hosts=[host])
+    for path in site.disks[host].path.glob("dir/**/reshuffle.data"):
+        if deletes:
+            path.unlink()
+            continue
+        with path.open("r+b") as file:
+            for _ in range(30):
+                file.seek(site.rng.randrange(max(1, path.stat().st_size - 100)))
+                file.write(site.rng.randbytes(100))
+
+
+def etcd_restarts(site):
+    wipes = site.rng.random() < 0.5
+    site.note("fault", what="wipe etcd" if wipes else "kill etcd", hosts=["etcd"])
+    site.kill_etcd(wipes)
+    time.sleep(site.rng.uniform(0, 8))
+    site.start_etcd()
+
+
+ROUNDS = {
+    node_dies: 2,
+    blip: 2,
+    rank_dies: 1,
+    preempted: 2,
+    machine_lost: 2,
+    lost_at_the_start: 1,
+    stopped: 1,
+    cut_off: 1,
+    earlier_launch_wakes: 1,
+    blackout: 1,
+    samples_damaged: 1,
+    etcd_restarts: 1,
+}
 
 
 def name_the_machines(folder):
@@ -241,5 +360,9 @@ def run_job(root, settings, choices, deadline):
             play(site)
         if site.goes_on():
             site.note("round", name="finish")
-            (root / "finish").touch()
-            site.ends("any" if settings["is_elastic"] else "success")
+            site.stop()
+            epochs = max(it["epoch"] for it in load(root / "record.jsonl") if it["kind"] == "step") + 3
+            (root / "epochs").write_text(str(epochs))
+            site.note("goal", epochs=epochs)
+            site.launch()
+            site.ends_well()

@@ -33,7 +33,7 @@ def settings_for(args, rng):
     has_large_samples = args.large_samples or (not args.launches and rng.random() < 0.1)
     if has_large_samples:
         samples, size = 2 * args.members + 1, 4_000_000
-    return {
+    settings = {
         "seed": rng.randrange(1 << 30),
         "transport": args.transport,
         "etcd": args.etcd,
@@ -52,6 +52,9 @@ def settings_for(args, rng):
         "upgrade_from": args.upgrade_from,
         "is_elastic": rng.random() < 0.4 and args.launches,
     }
+    if args.launches:
+        settings |= {"framework": rng.choice(args.frameworks), "masters": rng.choice([1, 1, 2, 3])}
+    return settings
 
 
 def run_job(root, settings, choices, deadline):
@@ -80,7 +83,7 @@ def inside(args):
         for play, weight in (launches if args.launches else rounds).ROUNDS.items()
         if play.__name__ in (args.only or [play.__name__])
         and play.__name__ not in args.skip
-        and (args.etcd or play is not rounds.lose_etcd)
+        and (args.etcd or play not in (rounds.lose_etcd, launches.etcd_restarts))
     }
     while not totals["jobs"] or time.monotonic() < deadline - 15:
         root, settings = Path(args.inside) / str(totals["jobs"]), settings_for(args, rng)
@@ -125,7 +128,10 @@ def main():
     parser.add_argument(
         "--members", type=int, default=5, help="5 or more; from 16, a stream may leave slow workers behind"
     )
-    parser.add_argument("--launches", action="store_true", help="PyTorch trainers under `reshuffle run`")
+    parser.add_argument("--launches", action="store_true", help="real trainers under `reshuffle run`")
+    parser.add_argument(
+        "--frameworks", nargs="+", choices=launches.FRAMEWORKS, default=launches.FRAMEWORKS, help="for those"
+    )
     parser.add_argument("--large-samples", action="store_true", help="of 4 MB, in every job")
     parser.add_argument(
         "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"

@@ -68,17 +68,26 @@ def error(t, during, name):
     return event("error", t, worker="w0", rank=0, during=during, error=name, text="", lease="30w0")
 
 
-def launched(items=None, code=0):
-    """A sound record of `reshuffle run`, unless the arguments doctor it."""
-    whole = [[key, key] for key in KEYS]
+def step(t, before, after, places, epoch=1):
+    return event("step", t, before=before, after=after, places=list(places), epoch=epoch, ranks=2)
+
+
+def launched(last=range(4, 8), code=0, epochs=2):
+    """A sound record of `reshuffle run`, unless the arguments doctor it. A restart drops one step."""
     return [
         event("job", 0, settings={}, corpus={key: [key, 1000] for key in KEYS}),
         event("launch", 1, hosts=MEMBERS),
+        event("goal", 1, epochs=epochs),
         event("expect", 2, rule="launch_goes_on", bound=10),
-        *(event("trained", 3 + epoch, epoch=epoch, ranks=2) for epoch in (0, 1)),
+        *(event("trained", 3 + epoch, epoch=epoch) for epoch in (0, 1)),
+        step(3, None, "a", [*range(8), 0], epoch=0),
+        step(4, "a", "b", range(4)),
+        step(5, "b", "dropped", [4, 5]),
+        step(6, "b", "c", last),
+        event("finished", 7, weights="c"),
         event("expect", 20, rule="launch_ends", bound=10, hosts=MEMBERS, outcome="success"),
         *(event("ended", 21, host=host, code=code) for host in MEMBERS),
-        event("ledger", 40, epochs={"0": whole + whole[:1], "1": items or whole}, resume_at=2),
+        event("end", 40),
     ]
 
 
@@ -144,9 +153,16 @@ def main():
         ("advice_works", [*sound(), event("expect", 40, rule="advice_works", bound=45)]),
         ("progress", [*sound(), event("refused", 40)]),
         (None, launched()),
-        ("trained_once", launched([[key, key] for key in KEYS[1:]])),
-        ("trained_once", launched([[key, key] for key in KEYS + KEYS[:2]])),
-        ("right_bytes", launched([[key, "other bytes"] for key in KEYS])),
+        ("trained_once", [*launched(), step(8, "dropped", "d", [0, 6], epoch=2)]),
+        ("trained_once", [*launched(), step(8, "dropped", "d", [5, 6])]),
+        ("trained_once", [*launched(), step(8, "c", "d", [0, 1])]),
+        ("trained_once", [*launched(), step(8, "unknown", "d", [0, 1])]),
+        ("trained_once", launched(range(2, 8))),
+        ("right_bytes", launched(range(5, 9))),
+        ("all_epochs", launched(range(4, 7))),
+        ("all_epochs", launched(epochs=1)),
+        ("all_epochs", [it for it in launched() if it["kind"] != "finished"]),
+        ("known_errors", [*launched(), event("error", 8, host="w0", error="SliceExpired", text="")]),
         ("launch_goes_on", [*launched(), event("expect", 5, rule="launch_goes_on", bound=10)]),
         ("launch_ends", launched(code=1)),
         ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),

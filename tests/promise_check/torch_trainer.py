@@ -1,28 +1,43 @@
-"""One rank under `reshuffle run` and torchrun. Its argument is the job's folder.
+"""One rank under `reshuffle run` and torchrun, written as the guides say. Its argument is the job's folder.
 
-A ledger stands for the weights: it lists what every rank has trained on, and only a checkpoint keeps it.
+The model has a weight for each sample, which counts how often a gradient of that sample has reached it. Rank
+0 records what each optimizer step changed. Nothing but a checkpoint carries the weights to the next launch.
 """
 
 import datetime
 import hashlib
+import importlib
 import json
 import os
 import random
+import shutil
 import sys
 import time
+import traceback
 from pathlib import Path
+from types import SimpleNamespace
 
+import torch
 import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle.torch
 
 ROOT = Path(sys.argv[1])
-CHECKPOINT = ROOT / "checkpoint"
+SAVED = ROOT / "checkpoints"
+with (ROOT / "record.jsonl").open() as first_lines:
+    JOB = json.loads(first_lines.readline())
+# The last weight counts samples that came with the wrong bytes.
+PLACES = {(key, digest): place for place, (key, (digest, _)) in enumerate(JOB["corpus"].items())}
+
+
+def note(kind, **fields):
+    with (ROOT / "record.jsonl").open("ab", buffering=0) as record:
+        record.write(json.dumps({"kind": kind, "t": time.monotonic(), **fields}).encode() + b"\n")
 
 
 def decode(key, sample):
-    return key, hashlib.sha256(sample).hexdigest()[:12]
+    return {"places": PLACES.get((key, hashlib.sha256(sample).hexdigest()[:12]), len(PLACES))}
 
 
 def from_rank_0(make):
@@ -31,40 +46,227 @@ def from_rank_0(make):
     return box[0]
 
 
-def save(ledger, state):
-    temporary = CHECKPOINT.with_suffix(f".{os.getpid()}")
-    temporary.write_text(json.dumps({"ledger": ledger, "state": state}))
-    temporary.rename(CHECKPOINT)
+def is_told_to_stop():
+    return from_rank_0((ROOT / "stop").exists)
+
+
+class Counts(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weights = torch.nn.Parameter(torch.zeros(len(PLACES) + 1))
+
+    def forward(self, places):
+        time.sleep(0.5 * len(places) * dist.get_world_size() / len(PLACES))
+        return {"loss": self.weights[places].sum()}
+
+    def name(self):
+        """None while they are untrained."""
+        weights = self.weights.detach()
+        return hashlib.sha256(weights.numpy().tobytes()).hexdigest()[:16] if weights.any() else None
+
+
+class Counter(torch.optim.Optimizer):
+    """Frameworks scale and clip a gradient as a whole, so its least entry stands for one sample."""
+
+    def __init__(self, model, dataset):
+        super().__init__(model.parameters(), {"lr": 1.0})
+        self.model, self.dataset, self.epoch = model, dataset, None
+
+    def step(self, closure=None):
+        loss = closure and closure()
+        before, gradient = self.model.name(), self.model.weights.grad
+        counts = (gradient / gradient[gradient > 0].min()).round()
+        self.model.weights.data += counts
+        if dist.get_rank() == 0:
+            epoch, ranks = self.dataset.part.epoch, dist.get_world_size()
+            places = torch.repeat_interleave(counts.long()).tolist()
+            note("step", before=before, after=self.model.name(), places=places, epoch=epoch, ranks=ranks)
+            if self.epoch not in (None, epoch):
+                note("trained", epoch=self.epoch)
+            self.epoch = epoch
+        return loss
+
+
+def load(model):
+    saved = from_rank_0(lambda: (SAVED / "last").exists() and torch.load(SAVED / "last"))
+    if saved:
+        model.load_state_dict(saved["model"])
+    return saved and saved["data"]
+
+
+def save(model, state):
+    if dist.get_rank() == 0:
+        torch.save({"model": model.state_dict(), "data": state}, temporary := SAVED / str(os.getpid()))
+        temporary.rename(SAVED / "last")
+
+
+def with_ddp(model, optimizer, loader, plan):
+    dataset, first = loader.dataset, 0
+    if state := load(model):
+        dataset.load_state_dict(state)
+        first = state["resume_at"]
+    parallel = torch.nn.parallel.DistributedDataParallel(model)
+    for epoch in range(first, plan.epochs):
+        dataset.set_epoch(epoch)
+        for number, batch in enumerate(loader, 1):
+            parallel(**batch)["loss"].backward()
+            if number % plan.accumulation and number < len(loader):
+                continue
+            optimizer.step()
+            optimizer.zero_grad()
+            stops = is_told_to_stop()
+            if stops or number % plan.save_every == 0 or number == len(loader):
+                save(model, dataset.state_dict(min(number * plan.batch, len(dataset))))
+            if stops:
+                return
+
+
+def with_epoch_loader(model, optimizer, loader, plan):
+    loader = reshuffle.torch.EpochLoader(loader)
+    if state := load(model):
+        loader.load_state_dict(state)
+    parallel = torch.nn.parallel.DistributedDataParallel(model)
+    for _ in range(loader.next_epoch, plan.epochs):
+        number = 0
+        for number, batch in enumerate(loader, 1):
+            parallel(**batch)["loss"].backward()
+            if number % plan.accumulation == 0:
+                optimizer.step()
+                optimizer.zero_grad()
+            stops = is_told_to_stop()
+            if stops or number % plan.save_every == 0:
+                save(model, loader.state_dict())
+            if stops:
+                return
+        if number % plan.accumulation:
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+def with_accelerate(model, optimizer, loader, plan):
+    from accelerate import Accelerator
+
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=plan.accumulation)
+    loader = reshuffle.accelerate.prepare(accelerator, loader)
+    model, optimizer = accelerator.prepare(model, optimizer)
+    if last := from_rank_0(lambda: max(SAVED.glob("whole-*"), default=None)):
+        accelerator.load_state(last)
+    for _ in range(loader.next_epoch, plan.epochs):
+        for number, batch in enumerate(loader, 1):
+            with accelerator.accumulate(model):
+                accelerator.backward(model(**batch)["loss"])
+                optimizer.step()
+                optimizer.zero_grad()
+            stops = is_told_to_stop()
+            if stops or number % plan.save_every == 0:
+                accelerator.save_state(folder := SAVED / from_rank_0(lambda: str(time.time_ns())))
+                accelerator.wait_for_everyone()
+                if accelerator.is_main_process:
+                    folder.rename(SAVED / f"whole-{folder.name}")
+                    for old in sorted(SAVED.glob("whole-*"))[:-3]:
+                        shutil.rmtree(old, ignore_errors=True)
+            if stops:
+                return
+
+
+def with_lightning(model, optimizer, loader, plan):
+    import lightning
+    from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = model
+
+        def training_step(self, batch):
+            return self.model(**batch)["loss"]
+
+        def configure_optimizers(self):
+            return optimizer
+
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = is_told_to_stop()
+
+    saves = ModelCheckpoint(
+        SAVED, save_top_k=0, save_last=True, every_n_train_steps=plan.save_every, enable_version_counter=False
+    )
+    trainer = lightning.Trainer(
+        accelerator="cpu",
+        devices=int(os.environ["LOCAL_WORLD_SIZE"]),
+        num_nodes=int(os.environ["GROUP_WORLD_SIZE"]),
+        strategy="ddp",
+        max_epochs=plan.epochs,
+        accumulate_grad_batches=plan.accumulation,
+        callbacks=[saves, *[OnExceptionCheckpoint(SAVED, "last")] * plan.saves_when_hit],
+        logger=False,
+        enable_progress_bar=False,
+        enable_model_summary=False,
+    )
+    trainer.fit(Module(), datamodule=reshuffle.lightning.DataModule(loader), ckpt_path="last")
+    trainer.save_checkpoint(SAVED / "last.ckpt")
+
+
+def with_transformers(model, optimizer, loader, plan):
+    from transformers import TrainerCallback, TrainingArguments
+
+    class Stop(TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            if is_told_to_stop():
+                control.should_save = control.should_training_stop = True
+
+    arguments = TrainingArguments(
+        SAVED,
+        use_cpu=True,
+        num_train_epochs=plan.epochs,
+        per_device_train_batch_size=plan.batch,
+        gradient_accumulation_steps=plan.accumulation,
+        dataloader_num_workers=plan.loaders,
+        save_steps=plan.save_every,
+        save_total_limit=3,
+        enable_jit_checkpoint=plan.saves_when_hit,
+        disable_tqdm=True,
+    )
+    trainer = reshuffle.transformers.Trainer(
+        model, arguments, train_dataset=loader.dataset, optimizers=(optimizer, None), callbacks=[Stop()]
+    )
+    trainer.train(resume_from_checkpoint=reshuffle.transformers.last_checkpoint(SAVED))
+
+
+def make_plan():
+    """Each start of the ranks has its own."""
+    goal = ROOT / "epochs"
+    return SimpleNamespace(
+        epochs=int(goal.read_text()) if goal.exists() else 100_000,
+        batch=random.choice([3, 8, 16]),
+        loaders=random.choice([0, 0, 2]),
+        accumulation=random.choice([1, 1, 2, 3]),
+        save_every=random.choice([1, 2, 5]),
+        saves_when_hit=random.random() < 0.5,
+    )
 
 
 def main():
+    framework = JOB["settings"]["framework"]
+    if framework not in ("ddp", "epoch_loader"):
+        importlib.import_module(f"reshuffle.{framework}")  # Slow, so before the group's timeout begins.
     dist.init_process_group("gloo", timeout=datetime.timedelta(seconds=30))
-    saved = from_rank_0(lambda: CHECKPOINT.exists() and json.loads(CHECKPOINT.read_text()))
-    batch, loaders = from_rank_0(lambda: (random.choice([3, 8, 16]), random.choice([0, 0, 2])))
+    SAVED.mkdir(exist_ok=True)
+    plan, model = from_rank_0(make_plan), Counts()
+    if dist.get_rank() == 0:
+        note("plan", **vars(plan), ranks=dist.get_world_size())
     dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)
-    loader = DataLoader(dataset, batch, num_workers=loaders, collate_fn=list)
-    ledger, epoch = {}, 0
-    if saved:
-        dataset.load_state_dict(saved["state"])
-        ledger, epoch = saved["ledger"], saved["state"]["resume_at"]
-    while not from_rank_0((ROOT / "finish").exists) or str(epoch) in ledger:
-        dataset.set_epoch(epoch)
-        consumed = 0
-        for step, items in enumerate(loader, 1):
-            batches = [None] * dist.get_world_size()
-            dist.all_gather_object(batches, items)
-            ledger.setdefault(str(epoch), []).extend(item for it in batches for item in it)
-            consumed += len(items)
-            time.sleep(0.5 / len(loader))
-            if dist.get_rank() == 0 and (step % 2 == 0 or step == len(loader)):
-                save(ledger, dataset.state_dict(consumed))
-        if dist.get_rank() == 0:
-            event = {"kind": "trained", "t": time.monotonic(), "epoch": epoch, "ranks": dist.get_world_size()}
-            with (ROOT / "record.jsonl").open("a") as record:
-                record.write(json.dumps(event) + "\n")
-        epoch += 1
+    loader = DataLoader(dataset, plan.batch, num_workers=plan.loaders)
+    globals()[f"with_{framework}"](model, Counter(model, dataset), loader, plan)
+    if dist.get_rank() == 0:
+        note("finished", weights=model.name())
     dist.barrier()
     os._exit(0)  # Gloo's threads may abort a normal exit.
 
 
-main()
+try:
+    main()
+except Exception as error:
+    origin = Path(traceback.extract_tb(error.__traceback__)[-1].filename)
+    if isinstance(error, reshuffle.Error) or origin.is_relative_to(Path(reshuffle.__file__).parent):
+        note("error", host=os.uname().nodename, error=type(error).__name__, text=str(error)[-300:])
+    raise
