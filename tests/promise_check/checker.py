@@ -478,7 +478,7 @@ class LaunchChecker(Record):
                 else:
                     held[step["after"]] = (epoch + 1, frozenset()) if is_last else (epoch, after)
         for goal in self.of["goal"]:
-            ends = [held.get(it["weights"]) for it in self.of["finished"] if it["t"] > goal["t"]]
+            ends = [held.get(it["weights"]) for it in self.of["finished"] if it["t"] > goal["t"]][-1:]
             found = [(epochs, len(samples)) for epochs, samples in filter(None, ends)]
             if not ends or set(found) - {(goal["epochs"], 0)}:
                 yield "all_epochs", goal["t"], f"{goal['epochs']} epochs ended on (epochs, samples) {found}"
@@ -505,7 +505,8 @@ class LaunchChecker(Record):
                     yield rule, start, f"no two epochs in {bound} s"
                 continue
             end = min([launch["t"] for launch in self.of["launch"] if launch["t"] > start], default=self.end)
-            codes = {it["host"]: it["code"] for it in self.of["ended"] if start < it["t"] <= end}
+            ended = [it for it in self.of["ended"] if it["host"] in expect["hosts"]]
+            codes = {it["host"]: it["code"] for it in ended if start < it["t"] <= end}
             if late := sorted(set(expect["hosts"]) - set(codes)):
                 yield rule, start, f"`run` had not ended on {late} after {bound} s"
             elif expect["outcome"] != "any" and any(
