@@ -20,7 +20,7 @@ RULES = {
     "slice_expires": "D12",
     "known_errors": "D14",
     "rest_once": "D20",
-    "validation_parts": "D21",
+    "validation_parts": "D21 D72",
     "one_history": "B1 D23",
     "release_is_kept": "B4 D24",
     "change_is_kept": "D26",
@@ -455,15 +455,15 @@ class LaunchChecker(Record):
         """Follows every line of descent of the weights, also those that a restart has dropped. An epoch ends
         with the step that brings its last sample, and only that step may repeat any, to pad the tail.
         """
-        count = len(self.corpus)
+        count = sum(not key.startswith("val") for key in self.corpus)
         held = {None: (0, frozenset())}  # By the weights' name: whole epochs, and the samples of the next.
         for step in self.of["step"]:
             t, places = step["t"], step["places"]
             if step["before"] not in held:
                 yield "trained_once", t, "a step began with weights that no step had made"
             state, held[step["after"]] = held.get(step["before"]), None  # Say nothing of what descends.
-            if count in places:
-                yield "right_bytes", t, f"epoch {step['epoch']} was trained on wrong bytes"
+            if max(places) >= count:
+                yield "right_bytes", t, f"epoch {step['epoch']} was trained on wrong bytes, or held-out ones"
             elif state:
                 epoch, before = state
                 after = before | set(places)
@@ -482,6 +482,12 @@ class LaunchChecker(Record):
             found = [(epochs, len(samples)) for epochs, samples in filter(None, ends)]
             if not ends or set(found) - {(goal["epochs"], 0)}:
                 yield "all_epochs", goal["t"], f"{goal['epochs']} epochs ended on (epochs, samples) {found}"
+
+    def check_validation(self):
+        split = [place for place, key in enumerate(self.corpus) if key.startswith("val")]
+        for it in self.of["validated"]:
+            if sorted(it["places"]) != split:
+                yield "validation_parts", it["t"], f"the split is {split}, and the ranks read {it['places']}"
 
     def check_errors(self):
         """A program that is right is told only that it has lost its worker or its place."""

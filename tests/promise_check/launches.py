@@ -101,6 +101,7 @@ class Site:
         flags += "".join(f" --{name} {settings[name]}" for name in ["seed", "transport", "scheme", "spare"])
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
+        flags += " --validation val" * settings["validation"]
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             place += " --rdzv-conf last_call_timeout=5,join_timeout=30,read_timeout=30"
@@ -260,10 +261,18 @@ def lost_at_the_start(site):
     preempted(site)
     time.sleep(site.rng.uniform(0, 6))
     site.cut_power(host := site.rng.choice(site.hosts))
-    if host == site.head:  # It has yet to bring the others together, perhaps.
-        send([run.pid for run in site.runs.values() if host != site.hosts[0]], signal.SIGTERM)
-        host = site.hosts[0]
-    recover(site, host)
+    if host == site.head != site.hosts[0]:  # Whether the others can go on depends on how far they had come.
+        preempted(site)
+    else:
+        recover(site, host)
+
+
+def one_run_ends(site):
+    host, number = site.rng.choice(site.hosts), site.rng.choice([signal.SIGTERM, signal.SIGKILL])
+    site.note("fault", what=number.name, hosts=[host])
+    site.runs[host].send_signal(number)
+    site.ends("failure", [host])
+    recover(site, host, waits=site.rng.random() < 0.5)
 
 
 def cut_off(site):
@@ -334,6 +343,7 @@ ROUNDS = {
     machine_lost: 2,
     lost_at_the_start: 1,
     stopped: 1,
+    one_run_ends: 1,
     cut_off: 1,
     earlier_launch_wakes: 1,
     blackout: 1,

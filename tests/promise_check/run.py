@@ -48,7 +48,7 @@ def settings_for(args, rng):
         "rate": rng.choice(["100Mbit", "400Mbit"] if samples > 99 else ["800Mbit"]),
         "disk": rng.choice([None, None, 0.8 if samples > 99 else None]),
         "discards": rng.random() < 0.7,
-        "validation": rng.random() < 0.5 and not args.launches,
+        "validation": rng.random() < 0.5,
         "upgrade_from": args.upgrade_from,
         "is_elastic": rng.random() < 0.4 and args.launches,
     }

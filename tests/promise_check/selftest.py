@@ -75,7 +75,8 @@ def step(t, before, after, places, epoch=1):
 def launched(last=range(4, 8), code=0, epochs=2):
     """A sound record of `reshuffle run`, unless the arguments doctor it. A restart drops one step."""
     return [
-        event("job", 0, settings={}, corpus={key: [key, 1000] for key in KEYS}),
+        event("job", 0, settings={}, corpus={key: [key, 1000] for key in [*KEYS, "val/0"]}),
+        event("validated", 1, places=[8]),
         event("launch", 1, hosts=MEMBERS),
         event("goal", 1, epochs=epochs),
         event("expect", 2, rule="launch_goes_on", bound=10),
@@ -160,6 +161,7 @@ def main():
         ("trained_once", launched(range(2, 8))),
         ("right_bytes", launched(range(5, 9))),
         ("all_epochs", launched(range(4, 7))),
+        ("validation_parts", [*launched(), event("validated", 8, places=[8, 8])]),
         ("all_epochs", launched(epochs=1)),
         ("all_epochs", [it for it in launched() if it["kind"] != "finished"]),
         ("known_errors", [*launched(), event("error", 8, host="w0", error="SliceExpired", text="")]),

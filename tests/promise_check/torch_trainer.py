@@ -54,10 +54,27 @@ class Counts(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.weights = torch.nn.Parameter(torch.zeros(len(PLACES) + 1))
+        self.validated = []
 
     def forward(self, places):
+        if not torch.is_grad_enabled():
+            self.validated += places.tolist()
         time.sleep(0.5 * len(places) * dist.get_world_size() / len(PLACES))
         return {"loss": self.weights[places].sum()}
+
+    def end_validation(self):
+        parts = [None] * dist.get_world_size()
+        dist.all_gather_object(parts, self.validated)
+        self.validated = []
+        if dist.get_rank() == 0:
+            note("validated", places=[place for part in parts for place in part])
+
+    def validate(self, loader):
+        if loader is not None:
+            with torch.no_grad():
+                for batch in loader:
+                    self(**batch)
+            self.end_validation()
 
     def name(self):
         """None while they are untrained."""
@@ -100,13 +117,14 @@ def save(model, state):
         temporary.rename(SAVED / "last")
 
 
-def with_ddp(model, optimizer, loader, plan):
+def with_ddp(model, optimizer, loader, held_out, plan):
     dataset, first = loader.dataset, 0
     if state := load(model):
         dataset.load_state_dict(state)
         first = state["resume_at"]
     parallel = torch.nn.parallel.DistributedDataParallel(model)
     for epoch in range(first, plan.epochs):
+        model.validate(held_out)
         dataset.set_epoch(epoch)
         for number, batch in enumerate(loader, 1):
             parallel(**batch)["loss"].backward()
@@ -121,8 +139,9 @@ def with_ddp(model, optimizer, loader, plan):
                 return
 
 
-def with_epoch_loader(model, optimizer, loader, plan):
+def with_epoch_loader(model, optimizer, loader, held_out, plan):
     loader = reshuffle.torch.EpochLoader(loader)
+    held_out = held_out and reshuffle.torch.ValidationLoader(held_out)
     if state := load(model):
         loader.load_state_dict(state)
     parallel = torch.nn.parallel.DistributedDataParallel(model)
@@ -141,20 +160,22 @@ def with_epoch_loader(model, optimizer, loader, plan):
         if number % plan.accumulation:
             optimizer.step()
             optimizer.zero_grad()
+        model.validate(held_out)
 
 
-def with_accelerate(model, optimizer, loader, plan):
+def with_accelerate(model, optimizer, loader, held_out, plan):
     from accelerate import Accelerator
 
     accelerator = Accelerator(cpu=True, gradient_accumulation_steps=plan.accumulation)
     loader = reshuffle.accelerate.prepare(accelerator, loader)
-    model, optimizer = accelerator.prepare(model, optimizer)
+    held_out = held_out and reshuffle.accelerate.prepare_validation(accelerator, held_out)
+    parallel, optimizer = accelerator.prepare(model, optimizer)
     if last := from_rank_0(lambda: max(SAVED.glob("whole-*"), default=None)):
         accelerator.load_state(last)
     for _ in range(loader.next_epoch, plan.epochs):
         for number, batch in enumerate(loader, 1):
-            with accelerator.accumulate(model):
-                accelerator.backward(model(**batch)["loss"])
+            with accelerator.accumulate(parallel):
+                accelerator.backward(parallel(**batch)["loss"])
                 optimizer.step()
                 optimizer.zero_grad()
             stops = is_told_to_stop()
@@ -167,9 +188,10 @@ def with_accelerate(model, optimizer, loader, plan):
                         shutil.rmtree(old, ignore_errors=True)
             if stops:
                 return
+        model.validate(held_out)
 
 
-def with_lightning(model, optimizer, loader, plan):
+def with_lightning(model, optimizer, loader, held_out, plan):
     import lightning
     from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 
@@ -180,6 +202,12 @@ def with_lightning(model, optimizer, loader, plan):
 
         def training_step(self, batch):
             return self.model(**batch)["loss"]
+
+        def validation_step(self, batch):
+            self.model(**batch)
+
+        def on_validation_end(self):
+            model.end_validation()
 
         def configure_optimizers(self):
             return optimizer
@@ -198,18 +226,23 @@ def with_lightning(model, optimizer, loader, plan):
         max_epochs=plan.epochs,
         accumulate_grad_batches=plan.accumulation,
         callbacks=[saves, *[OnExceptionCheckpoint(SAVED, "last")] * plan.saves_when_hit],
+        limit_val_batches=float(held_out is not None),
+        num_sanity_val_steps=-plan.validates_first,
         logger=False,
         enable_progress_bar=False,
         enable_model_summary=False,
     )
-    trainer.fit(Module(), datamodule=reshuffle.lightning.DataModule(loader), ckpt_path="last")
+    trainer.fit(Module(), datamodule=reshuffle.lightning.DataModule(loader, held_out), ckpt_path="last")
     trainer.save_checkpoint(SAVED / "last.ckpt")
 
 
-def with_transformers(model, optimizer, loader, plan):
+def with_transformers(model, optimizer, loader, held_out, plan):
     from transformers import TrainerCallback, TrainingArguments
 
-    class Stop(TrainerCallback):
+    class Hooks(TrainerCallback):
+        def on_evaluate(self, *_, **__):
+            model.end_validation()
+
         def on_step_end(self, args, state, control, **_):
             if is_told_to_stop():
                 control.should_save = control.should_training_stop = True
@@ -224,10 +257,19 @@ def with_transformers(model, optimizer, loader, plan):
         save_steps=plan.save_every,
         save_total_limit=3,
         enable_jit_checkpoint=plan.saves_when_hit,
+        eval_strategy="no" if held_out is None else "epoch",
+        eval_on_start=held_out is not None and plan.validates_first,
+        per_device_eval_batch_size=plan.batch,
+        label_names=["places"],
         disable_tqdm=True,
     )
     trainer = reshuffle.transformers.Trainer(
-        model, arguments, train_dataset=loader.dataset, optimizers=(optimizer, None), callbacks=[Stop()]
+        model,
+        arguments,
+        train_dataset=loader.dataset,
+        eval_dataset=held_out and held_out.dataset,
+        optimizers=(optimizer, None),
+        callbacks=[Hooks()],
     )
     trainer.train(resume_from_checkpoint=reshuffle.transformers.last_checkpoint(SAVED))
 
@@ -242,6 +284,7 @@ def make_plan():
         accumulation=random.choice([1, 1, 2, 3]),
         save_every=random.choice([1, 2, 5]),
         saves_when_hit=random.random() < 0.5,
+        validates_first=random.random() < 0.5,
     )
 
 
@@ -256,7 +299,10 @@ def main():
         note("plan", **vars(plan), ranks=dist.get_world_size())
     dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)
     loader = DataLoader(dataset, plan.batch, num_workers=plan.loaders)
-    globals()[f"with_{framework}"](model, Counter(model, dataset), loader, plan)
+    held_out = None
+    if JOB["settings"]["validation"]:
+        held_out = DataLoader(reshuffle.torch.ValidationDataset(transform=decode), plan.batch)
+    globals()[f"with_{framework}"](model, Counter(model, dataset), loader, held_out, plan)
     if dist.get_rank() == 0:
         note("finished", weights=model.name())
     dist.barrier()
