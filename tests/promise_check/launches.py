@@ -104,7 +104,9 @@ class Site:
         flags += " --validation val" * settings["validation"]
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
-            place += " --rdzv-conf last_call_timeout=5,join_timeout=30,read_timeout=30"
+            # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.
+            join_s = 60 if settings["framework"] in ("lightning", "transformers") else 30
+            place += f" --rdzv-conf last_call_timeout=5,join_timeout={join_s},read_timeout=30"
         else:
             place = f"--nnodes {len(self.hosts)} --node-rank {self.hosts.index(host)} --master-addr {store}"
             place += " --rdzv-conf timeout=30"
