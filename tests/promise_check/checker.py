@@ -511,7 +511,8 @@ class LaunchChecker(Record):
                     yield rule, start, f"no two epochs in {bound} s"
                 continue
             end = min([launch["t"] for launch in self.of["launch"] if launch["t"] > start], default=self.end)
-            ended = [it for it in self.of["ended"] if it["host"] in expect["hosts"]]
+            # A machine may join the launch again, so its first end counts.
+            ended = [it for it in reversed(self.of["ended"]) if it["host"] in expect["hosts"]]
             codes = {it["host"]: it["code"] for it in ended if start < it["t"] <= end}
             if late := sorted(set(expect["hosts"]) - set(codes)):
                 yield rule, start, f"`run` had not ended on {late} after {bound} s"

@@ -112,10 +112,15 @@ class Site:
             place += " --rdzv-conf timeout=30"
         machine = ["ip", "netns", "exec", host, "unshare", "--uts"]
         machine += ["sh", "-c", 'hostname "$0" && exec "$@"', host]
-        run = ["reshuffle", "run", "--corpus", self.root / "corpus", "--credentials", self.root / "keys"]
+        earlier = self.launches == 1 and settings["upgrade_from"]
+        program, python = (
+            (f"{earlier}/reshuffle", f"{earlier}/python") if earlier else ("reshuffle", sys.executable)
+        )
+        run = [program, "run", "--corpus", self.root / "corpus", "--credentials", self.root / "keys"]
         run += ["--dir", self.disks[host].path / "dir", *flags.split(), "--"]
         torchrun = ["torchrun", *place.split(), "--nproc-per-node", str(self.ranks), "--no-python"]
-        trainer = [sys.executable, "-B", Path(__file__).with_name("torch_trainer.py"), self.root]
+        trainer = [python, "-B", Path(__file__).with_name("torch_trainer.py"), self.root]
+        trainer += ["--earlier"] * bool(earlier)
         variables = os.environ | {"GLOO_SOCKET_IFNAME": "eth0", "OMP_NUM_THREADS": "1"}
         with (self.root / f"{host}.log").open("a") as log:
             print(f"--- launch {self.launches} started at {time.monotonic():.3f}", file=log, flush=True)
@@ -235,6 +240,11 @@ def stopped(site):
 
 def recover(site, host, waits=True):
     """An elastic launch goes on without the machine, and takes it back. Any other ends, and is made again."""
+    if host == site.hosts[0] != site.head:
+        # The job is whole, but torchrun has lost its store. It then hangs, also with no `run` around it.
+        time.sleep(site.rng.uniform(0, 30))
+        preempted(site)
+        return
     if not site.settings["is_elastic"] or host == site.hosts[0]:
         site.ends("failure")
         site.launch()
@@ -337,6 +347,11 @@ def etcd_restarts(site):
     site.start_etcd()
 
 
+def upgrade(site):
+    """The first launch is an earlier version's. Machines that it had bring its folders to later ones."""
+    site.rng.choice([preempted, blackout])(site)
+
+
 ROUNDS = {
     node_dies: 2,
     blip: 2,
@@ -362,10 +377,11 @@ def name_the_machines(folder):
 def run_job(root, settings, choices, deadline):
     with Site(root, settings) as site:
         site.launch()
-        for play in random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8):
+        plays = random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8)
+        for play in [upgrade] * bool(settings["upgrade_from"]) + plays:
             if not site.goes_on():
                 return
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline and play is not upgrade:
                 break
             site.note("round", name=play.__name__)
             time.sleep(site.rng.random())

@@ -24,6 +24,8 @@ from torch.utils.data import DataLoader
 import reshuffle.torch
 
 ROOT = Path(sys.argv[1])
+# Version 0.1.0 saves a right position only after a step, and cannot find the Trainer's last checkpoint.
+IS_EARLIER = "--earlier" in sys.argv
 SAVED = ROOT / "checkpoints"
 with (ROOT / "record.jsonl").open() as first_lines:
     JOB = json.loads(first_lines.readline())
@@ -271,7 +273,9 @@ def with_transformers(model, optimizer, loader, held_out, plan):
         optimizers=(optimizer, None),
         callbacks=[Hooks()],
     )
-    trainer.train(resume_from_checkpoint=reshuffle.transformers.last_checkpoint(SAVED))
+    trainer.train(
+        resume_from_checkpoint=None if IS_EARLIER else reshuffle.transformers.last_checkpoint(SAVED)
+    )
 
 
 def make_plan():
@@ -281,9 +285,9 @@ def make_plan():
         epochs=int(goal.read_text()) if goal.exists() else 100_000,
         batch=random.choice([3, 8, 16]),
         loaders=random.choice([0, 0, 2]),
-        accumulation=random.choice([1, 1, 2, 3]),
+        accumulation=1 if IS_EARLIER else random.choice([1, 1, 2, 3]),
         save_every=random.choice([1, 2, 5]),
-        saves_when_hit=random.random() < 0.5,
+        saves_when_hit=not IS_EARLIER and random.random() < 0.5,
         validates_first=random.random() < 0.5,
     )
 
