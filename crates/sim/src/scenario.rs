@@ -42,6 +42,9 @@ pub const FIRST_FORGERY_SEED: u64 = 7_000_000_000;
 /// From here on, an operator keeps changing the members at rival masters.
 pub const FIRST_OPERATOR_SEED: u64 = 8_000_000_000;
 
+/// In jobs from this seed on, workers that were replaced wake and call a master.
+pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -112,6 +115,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_REPLACEMENT_SEED.. => return Self::replacements(random),
             FIRST_OPERATOR_SEED.. => return Self::busy_operator(random),
             FIRST_FORGERY_SEED.. => return Self::forgeries(random),
             FIRST_CAPPED_PEERS_SEED.. => return Self::capped_peers(random),
@@ -362,6 +366,18 @@ impl Scenario {
         let mut scenario = Self::rival_masters(random);
         scenario.faults.extend([Fault::Leave, Fault::Leave, Fault::Join]);
         Self { fault_gap: random.millis(200..1000), ..scenario }
+    }
+
+    /// No record is lost, since a standby that has lost its own must believe such workers.
+    fn replacements(random: &mut Random) -> Self {
+        let mut faults = vec![Fault::Replace, Fault::WakeReplaced, Fault::WakeReplaced, Fault::WakeReplaced];
+        faults.push(random.pick(&[Fault::KillMaster, Fault::PauseMaster, Fault::Kill, Fault::Reset]));
+        Self {
+            faults,
+            fault_gap: random.millis(2000..6000),
+            faults_last: (Duration::from_secs(60), 40),
+            ..Self::rival_masters(random)
+        }
     }
 
     /// Both an old launch and a new one are likely to have all that it takes to evict workers and release epochs.

@@ -8,7 +8,7 @@ use reshuffle_wire::{
         GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
         WorkerReport,
     },
-    election::{Ballot, RoundId, Voter},
+    election::{Ballot, RoundId, Voided, Voter},
     frame::Incarnation,
     status::Presence,
 };
@@ -39,6 +39,7 @@ pub enum Caller {
 pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
+    pub folder_secret: u64,
     pub disk: DiskLimit,
     /// Its disk has served this job.
     pub knows_the_job: bool,
@@ -53,6 +54,9 @@ pub struct WorkerSlot {
     pub link: Option<LinkId>,
     /// Of the process last seen under this name.
     pub incarnation: Option<Incarnation>,
+    pub folder_secret: Option<u64>,
+    /// The secret of the folder before, and until when that may take the name back. Nothing is released until then.
+    pub kept_for: Option<(u64, Time)>,
     pub disk: DiskLimit,
     pub store_identity: Option<u64>,
     pub heard_at: Time,
@@ -92,6 +96,10 @@ pub struct Votes {
     pub knows_other_masters: bool,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,
+    /// The last process to vote under its name may have had another folder, and so may still run.
+    pub may_have_a_twin: bool,
+    /// As [`Voter::was_turned_away`].
+    pub was_turned_away: bool,
     /// The last rounds in which it was polled, and has answered.
     pub polled: u64,
     pub answered: u64,
@@ -100,7 +108,8 @@ pub struct Votes {
 impl Votes {
     pub fn of(voter: &Voter) -> Self {
         let caught_up_in = voter.is_caught_up.then_some(voter.caught_up_in);
-        Self { caught_up_in, knows_other_masters: voter.knows_other_masters, ..Self::default() }
+        let Voter { knows_other_masters, was_turned_away, .. } = *voter;
+        Self { caught_up_in, knows_other_masters, was_turned_away, ..Self::default() }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -117,8 +126,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run and sign-off, and its progress if it lacks a quorum.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Progress>);
+/// A standing's ballot, run, sign-off and voided votes, and its progress if it lacks a quorum.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<Progress>);
 
 /// What a link has carried so far.
 #[derive(Default)]
@@ -192,6 +201,8 @@ impl WorkerSlot {
             index: None,
             link: None,
             incarnation: None,
+            folder_secret: None,
+            kept_for: None,
             disk: DiskLimit::default(),
             store_identity: None,
             heard_at: now,
