@@ -39,6 +39,20 @@ def members(machine):
     return machine.status()["members"]
 
 
+def hold_the_index(folder):
+    """Whoever would index the corpus waits until this file is closed."""
+    variables = os.environ | {"XDG_CACHE_HOME": str(folder / "cache")}
+    subprocess.run(["reshuffle", "index", folder / "corpus"], env=variables, check=True)
+    lock = next((folder / "cache").rglob("*.manifest.lock")).open()
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    Path(lock.name).with_suffix("").unlink()
+    return lock
+
+
+def has_open(machine, file):
+    return file.name in subprocess.getoutput(f"ls -l /proc/{machine.process.pid}/fd")
+
+
 def test_a_command_that_fails_at_once_leaves_nobody_waiting(site, corpus):
     def start(host, rank, **options):
         return site.start(host, NNODES=3, NODE_RANK=rank, **options)
@@ -62,6 +76,25 @@ def test_a_machine_that_cannot_begin_ends_an_elastic_launch_with_the_cause(site,
     (first[2].dir / "run-0/worker/core.1234").write_text("a crash left this")
     machines = [site.start(host, "--machines", "2:3", "--machine-rank", at) for at, host in enumerate("abc")]
     assert_refused_by_all(machines, "core.1234")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(site, corpus, tmp_path, fault):
+    soon = {"PET_RDZV_CONF": "last_call_timeout=5"}
+
+    def start(host):
+        return site.start(host, "--machines", "2:3", "--machine-rank", "abc".index(host), **soon)
+
+    # It is lost once it has said that it is ready, and the head has indexed before it misses that.
+    with hold_the_index(tmp_path) as lock:
+        *others, lost = [start(host) for host in "abc"]
+        wait_until(lambda: has_open(others[0], lock), "the head indexes")
+        time.sleep(1)
+        lost.signal_all(signal.SIGSTOP)
+    others[0].await_line("this machine is")
+    lost.signal_all(fault)
+    assert train(others, 0, corpus) == ["w0", "w1"]
+    finish(others)
 
 
 @pytest.mark.parametrize("ending", ["fails", "is killed"])
@@ -248,6 +281,29 @@ def test_with_no_head_nobody_waits_for_ever_for_a_paused_run(site, corpus, pause
     assert_refused_by_all(others[:1], cause)
 
 
+def test_machines_whose_commands_have_ended_do_not_stay_for_ever_for_a_paused_head(site, corpus):
+    head, *others = machines = site.launch("abc", "--masters", 2, "--evict-after", "5s")
+    train(machines, 0, corpus)
+    head.process.send_signal(signal.SIGSTOP)
+    head.tell("exit 0")
+    finish(others)
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples(network, corpus, transport):
+    flags = ["--masters", 2, "--transport", transport, "--spare", 0, "--launch-timeout", "15s"]
+    machines = network.launch("abc", *flags)
+    train(machines, 0, corpus)
+    # The second master takes over, and the sender and the relay stay on the first machine.
+    os.kill(machines[0].nodes()["master"], signal.SIGSTOP)
+    network.sh("c", "ip route add blackhole 10.9.0.1")
+    network.sh("a", "ip route add blackhole 10.9.0.3")
+    for machine in machines:
+        machine.tell(7)
+    assert_refused_by_all(machines[:2], "nothing has arrived")
+    assert machines[2].exit_code() == 2
+
+
 @pytest.mark.parametrize("hosts", ["a", "ab"])
 def test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it(site, corpus, hosts):
     *others, stuck = machines = site.launch(hosts, "--launch-timeout", "15s")
@@ -292,6 +348,15 @@ def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpu
     second[0].await_line("the launch that is running at the head to end")
     finish(first)
     train(second, 0, corpus)
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost(site, tmp_path):
+    with hold_the_index(tmp_path) as lock:
+        head, other = site.launch("ab", "--launch-timeout", "10s")
+        wait_until(lambda: has_open(head, lock), "the head indexes")
+        other.cut_power()
+        assert_refused_by_all([head], "1 of 2 have")
 
 
 def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, corpus, tmp_path):
@@ -376,19 +441,17 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
         flags = ["--evict-after", "8s", "--launch-timeout", "25s"]
         return network.start(host, *flags, command=[*lingers, *torchrun])
 
-    # The head has to wait for this lock before it can index.
-    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
-    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], env=variables, check=True)
-    lock = next((tmp_path / "cache").rglob("*.manifest.lock")).open()
-    fcntl.flock(lock, fcntl.LOCK_EX if stage == "indexing" else fcntl.LOCK_UN)
+    lock = hold_the_index(tmp_path)
+    if stage != "indexing":
+        lock.close()
     machines = {host: start(host) for host in ("ac" if stage == "gathering" else "abc")}
-    files_of_head = f"ls -l /proc/{machines['a'].process.pid}/fd"
+    head = machines["a"]
     victim = machines.pop(lost)
     if stage == "ending":
         (tmp_path / "stop").touch()
     has_come = {
         "gathering": lambda: "2 of" in victim.log.read_text(),
-        "indexing": lambda: lock.name in subprocess.getoutput(files_of_head),
+        "indexing": lambda: has_open(head, lock),
         "starting": lambda: "this machine is" in victim.log.read_text(),
         "rendezvous": lambda: "keep-command" in victim.nodes(),
         "training": lambda: any(epochs.glob("*-of-3")),
@@ -406,7 +469,7 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
     wait_until(lambda: have_ended() or any(epochs.glob("*-of-2")), "the others have ended, or train on")
     (tmp_path / "stop").touch()
     codes = [machine.exit_code() for machine in machines.values()]
-    if stage == "ending" or ((kind, lost) == ("elastic", "c") and stage in ("gathering", "training")):
+    if stage == "ending" or (kind, lost) == ("elastic", "c"):
         assert codes == [0, 0]
     elif not any(epochs.glob("*-of-2")):
         assert all(codes)

@@ -39,6 +39,8 @@ pub enum FromHead {
     AllEnded,
     /// The launch cannot go on, for this reason.
     Abort(String),
+    /// A machine was lost before any command had started, and the others are enough. They are to meet anew.
+    StartOver,
     /// This head is not that of the machine's launch, and its own launch does not take that one's place.
     Stranger,
 }
@@ -157,7 +159,7 @@ pub struct Origin {
     pub spare: f64,
     /// Its location and selection. Of the folders of 0.1.0, only a master's says.
     pub corpus: Option<String>,
-    /// The same for a path, with no link followed. A link may lead to another corpus by now.
+    /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.
     #[serde(default)]
     pub typed: Option<String>,
 }
