@@ -23,6 +23,12 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 54776ff | seeds 871101 to 871112, as above, and 871132 to 871136, on `take_back`, `change_then_die`, `rollback`, `remove_half`, `lose_half`, `lose_etcd` and `power_cut` | 92 | 387 | 5,949 | none |
 | 54776ff | `--launches`, seeds 871113 and 871114; `--upgrade-from` 9c50b6a, 871115 and 871116 | 11 | 86 | 716 | none |
 | 54776ff | the check as it was for the first runs, seeds 871117 to 871119 | 15 | 97 | 1,080 | none |
+| 4f03f2e | seeds 910101 to 910112, as above, with no round left out | 107 | 575 | 6,736 | none |
+| 4f03f2e | trials of `--launches` with the frameworks, judged by the weights: seeds 1 to 5, and eleven from 910201 to 910414 | 32 | 206 | 649 | D76 in 1, below. Seven other reports were the check's own mistakes |
+| 9c50b6a | the same, seed 910205, only stopped and preempted | 2 | 12 | 30 | D68 in both |
+| 6253b07 | `--upgrade-from` 9c50b6a, seeds 910503 and 910504 | 14 | 93 | 1,156 | D28 in 1 |
+| 6253b07 | `--launches`, seeds 910505 and 910506, and with `--upgrade-from` 9c50b6a, 910501 and 910502 | 9 | 80 | 219 | none |
+| b51a1d2 with dcb24f4 | seeds 910601 to 910610, mostly on the rounds that aim at masters; `--launches`, 910611 | 43 | 193 | 2,344 | D122 in 1, below |
 
 Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
 
@@ -33,3 +39,13 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 
 **D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 54776ff, though no run there met it.
 So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
+
+**The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on.
+
+**The refusal at b51a1d2** (seed 910611) was of three machines that remembered three launches. Two of those had the same members, and it was taken for a tie all the same.
+
+**The check's own mistakes** in those trials were of three kinds. Three times it took another exit code of the job for the one that it waited for. Twice its 30 s for joining torchrun's rendezvous ran out,
+because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
+
+**The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
+A job of 37 samples has about one step an epoch, and so missed the first.
