@@ -14,6 +14,10 @@ causes also have tests of their own: in `worker/receive/tests.rs`, `tests/sent_b
 Other changes then moved seed 699 onto a sixth cause. A fetch's end waited for room and for its turn like a block, and then behind the relay's whole queue a second time. A worker that had lost the
 sample could ask again only after 11 s. The end now leaves with the last block, at no cost: `a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window`.
 
+Seed 291000258 was a seventh. Three healthy senders shared a full link, and by chance one got under half of what the others did. It lost a heavy chunk a millisecond before the end, and a read waited for all of it again.
+A sender now keeps a late chunk once it has sent more than its hand of ordinary chunks would weigh: `a_heavy_chunk_is_not_begun_again_once_much_of_it_has_been_sent`, in `master/segments.rs`.
+That thins the tail and does not end it. With the limit at 9 s in place of 15, a like rule left 42 failures of 1,500 such jobs, where there had been 46.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.

@@ -152,13 +152,19 @@ impl SegmentScheduler {
             && chunk.own_bytes <= chunk.others_bytes / (2 * others as u64)
     }
 
+    /// Whether its sender has sent more since than a handful of the others' chunks weigh. To begin again would lose that.
+    fn is_far_along(&self, chunk: &Chunk) -> bool {
+        let mean_bytes = chunk.others_bytes / chunk.overtaken.max(1) as u64;
+        chunk.own_bytes > mean_bytes.saturating_mul(self.chunks_a_sender as u64)
+    }
+
     /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
     /// to finish: one that is slow to read would be late everywhere, and begin again each time.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
         let holds_up = |chunks: &[Chunk]| {
             let mut awaited =
                 chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
-            awaited.clone().any(|chunk| self.is_late(chunk))
+            awaited.clone().any(|chunk| self.is_late(chunk) && !self.is_far_along(chunk))
                 && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
         };
         self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
@@ -309,5 +315,10 @@ mod tests {
     #[test]
     fn a_heavy_chunk_stays_with_a_sender_that_keeps_up() {
         assert_eq!(times_taken_back(70), 0);
+    }
+
+    #[test]
+    fn a_heavy_chunk_is_not_begun_again_once_much_of_it_has_been_sent() {
+        assert_eq!(times_taken_back(48), 0);
     }
 }
