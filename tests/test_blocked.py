@@ -6,6 +6,7 @@ import shutil
 import stat
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from html import unescape
 
 import pytest
@@ -206,6 +207,36 @@ def test_two_senders_that_each_lack_other_files_do_the_work_together(up, tmp_pat
         shutil.rmtree(tmp_path / name / f"class{number}")
     for epoch in range(3):
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_two_senders_with_partial_copies_block_the_job_only_with_a_file_that_both_lack(
+    up, tmp_path, corpus, transport
+):
+    cluster = up(3, "--senders", 2, "--transport", transport, "--scheme", "uncoded", "--spare", 0)
+    give_both_senders_a_copy(cluster, tmp_path)
+    for number, name in enumerate(cluster.named("sender")):
+        shutil.rmtree(tmp_path / name / f"class{number}")
+    part = cluster.epoch(0)["w0"]
+    wait_until(
+        lambda: all(it["problem"] for it in cluster.status()["nodes"] if it["role"] == "sender"),
+        "both say so",
+    )
+    assert cluster.status()["next"]["blocked"] is None
+
+    key = next(key for key in part.keys if key >= "class2")
+    for name in cluster.named("sender"):
+        (tmp_path / name / key).unlink()
+    cluster.kill("w0")
+    shutil.rmtree(cluster.nodes["w0"]["dir"])
+    cluster.restart("w0")
+    with ThreadPoolExecutor() as threads:
+        threads.submit(list, part)
+        try:
+            assert_blocked(cluster, "w0", 0, "went missing")
+        finally:
+            (tmp_path / "s0" / key).write_bytes(corpus[key])
+    assert_whole(cluster.epoch(1), corpus)
 
 
 @pytest.mark.parametrize("transport", ["relay", "peers"])
