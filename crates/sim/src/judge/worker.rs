@@ -38,6 +38,8 @@ pub struct WorkerWatch {
     pub disk: DiskWatch,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
+    /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
+    last_given: Option<Release>,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -106,6 +108,7 @@ impl WorkerWatch {
             fault_mix: scenario.fault_mix,
             disk,
             leases,
+            last_given: None,
             discarded,
             durable_term: 0,
             process,
@@ -391,6 +394,11 @@ impl WorkerWatch {
         let release = releases.find(|it| is_it(it)).cloned();
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
+        ensure!(
+            [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),
+            "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
+            self.last_given
+        );
         known.held_over.take_if(|(held, _)| *held != release);
         known.served = (Some(release.clone()), slices.of(&release.portion(), &release.members, name)?);
         known.knows_its_readers = true;
@@ -416,6 +424,7 @@ impl WorkerWatch {
                 );
                 self.process.waiting.remove(&from);
                 self.process.handed_over = self.process.served.0.clone();
+                self.last_given = self.process.served.0.clone();
             }
             (Response::Entries(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
