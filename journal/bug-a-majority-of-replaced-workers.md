@@ -1,18 +1,32 @@
-# A majority of replaced workers splits the job
+# A majority of replaced workers split the job
 
-This one is open.
+**How it showed.** With no etcd, `w1` and `w2` of three were frozen or cut off, and other processes took their names. The old ones woke, and reached a standby
+but no process that had heard of their successors. The standby led with their two votes, while the first master led with the others'.
 
-**How it shows.** With no etcd, `w1` of three is frozen or cut off, and another process takes its name. Then the same befalls `w2`. Both old processes run on, and reach a standby
-but no process that has heard of their successors. The standby leads with their two votes, while the first master leads with the others'.
+**Cause.** [An old process loses its vote](bug-one-name-voted-twice.md) when a master hears of its successor, and only workers could tell of that. If workers are replaced one by one, that is enough: the round
+that catches the first up has a majority without it, and so one of any majority of old processes. But two quorums need no majority, and they left no such witness:
 
-**Cause.** [An old process loses its vote](bug-one-name-voted-twice.md) when a master hears of its successor. Every quorum has a worker that can tell of that, unless all of it is old.
+- All the voters together, once every listed master has answered.
+- Half of them, if the rest are there too. In a job of two, each side of a cut could have one old process and one new.
 
-**Why no message can fix it.** The standby and the two see just what they would if the first master and `w0` had died during their pause, and a standby is there to take over then.
+**Fix.** The first of these waits for every master anyway, so the masters are now its witnesses (`master/roll_call.rs`). The master saves that all votes up to the highest term that any has told of are void.
+Its workers pass that on as they probe the others, with a seal. Each saves it and says so, and only then does the master claim the next term, in which all catch up anew.
+Nodes go on passing it along every 10 s, so a standby that starts later or is wiped learns it too.
 
-**What could.** Neither has been built.
+Half of the voters do without that only if each of the rest runs in a folder that has served the job since votes were last voided, and is not known to have been replaced.
+The folder's lock then shows that the process before it is dead.
 
-- A lease: a worker loses its vote some time after a master with a quorum last confirmed it, and a successor gets one only after that time. Every restart would wait that long, and any longer outage of the masters
-  would need all workers back. A virtual machine whose clock stood still with it would defeat that.
-- A successor gets its vote only once every listed master has saved its name. No worker could then restart beside a dead standby, and a wiped standby would defeat that.
+| not chosen | why |
+|---|---|
+| A lease on each vote | Every restart would wait it out, and an outage of the masters that outlasts it would need all workers back. |
+| Every master saves every restart | No worker could restart beside a dead standby. |
 
-**Test.** `a_majority_of_replaced_processes_does_not_split_the_job` in `crates/node/tests/quorums.rs`, which is expected to fail.
+**What is left.** A standby that has lost its record since, or never had it, and that only the old processes reach. It sees just what it would if the first master and `w0` had died,
+and a standby with no record must take over then. That is the case of [everything put back together](open-bugs.md), with frozen processes for old disks:
+`a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` is expected to fail. A copy of a running worker's folder passes for that folder.
+
+**Cost.** A new term after most workers have restarted, with a round trip and a sync at each master. A job of two waits for an operator if a worker is wiped beside a dead standby.
+
+**Tests.** In `crates/node/tests/quorums.rs`: `a_majority_of_replaced_processes_does_not_split_the_job`, `a_majority_that_was_replaced_one_by_one_does_not_split_the_job` and
+`half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders`. `only_a_master_can_void_votes` in `forgeries.rs`.
+`test_replaced_workers_that_wake_are_no_majority_for_a_standby` in `tests/test_two_masters.py`. The simulation, from seed 9000000000 on.

@@ -8,12 +8,13 @@
 An unsealed vote never counts, since votes do not outlive a process. An unsealed copy counts only while no quorum or launch has vouched for the record under these credentials, and gives way to a sealed one.
 An unsealed term counts up to 65,536 above the highest known, so no liar can use the terms up: it must count for something, or a worker from before the seals would refuse every order.
 
-**What is left.** Disks of 0.1.0 and replaced credentials must resume, so a blank master believes an unsealed copy until its first election or the first sealed copy. A liar that takes the names of
-absent workers can win that election at an idle standby, which then seals the lie for every other master. Refusing unsealed copies would not close that: with a true copy and those
-names, the liar has the standby evict the rest and release an epoch. It takes a certificate for each name.
-Any worker can cause an election.
+At first a blank master believed an unsealed copy unasked, since disks of 0.1.0 and replaced credentials must resume. A liar could feed one to an idle standby and elect that, which then sealed the lie for every other master.
+Now such a copy is turned away, and the master decides nothing until a sealed one comes, or a launch or `keep --force` says to take it.
 
-**Cost.** About 70 bytes for each worker and release, with credentials only.
+**What is left.** With a true copy and the names of absent workers, a liar can still elect a standby, and have it evict the rest. [That takes a certificate for each name](bug-stolen-name.md).
+Any worker can cause an election, or make a master wait that has yet to lead.
+
+**Cost.** About 70 bytes for each worker and release, with credentials only. A command, if the record is lost just as the version or the credentials change.
 
 **Tests.** `crates/node/tests/forgeries.rs`.
 

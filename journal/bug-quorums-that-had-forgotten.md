@@ -8,16 +8,22 @@
 no further, or after `members RUN keep --force`. A standby under etcd answers from its own copy, and the leader makes way for one that is ahead. Only the first listed master, or the one that etcd or a launch
 has chosen, begins a job without the others. Catching up holds for one run.
 
-Half of the voters that have run throughout still need no answer, since every earlier majority has one of them. So a job of two outlives one restart beside a dead standby.
+Half of the voters that have run throughout still need no answer, since every earlier majority has one of them. So a job of two outlives one restart [in the same folder](bug-a-majority-of-replaced-workers.md) beside a dead standby.
 
 At first the master that may begin a job did so without looking at the answers, so a blank leader on a wiped etcd began it again beside a standby that had the record. Now it waits until each worker has asked,
 and begins nothing if another is further. A standing also names the roster's last sign-off, so that a standby which knows only of a later change of membership is further too.
 
-**What is left.** A wiped first master and wiped first members that hear from no other master are, message for message, a new job whose standby is not running. That one must start.
+Nor did it remember an answer: once the master that was further fell silent, it began the job again. It also began one though a node had told it of another master's term, and could claim a term below one that another had answered with.
+Now any of these makes it wait for every master, and roll calls carry the term.
+
+**What is left.** A wiped first master and wiped first members that hear from no other master, and from no node that has had one, are a new job whose standby is not running. That one must start, with no flag to say that it is new.
+`a_new_job_begins_while_its_standby_is_not_running` and `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` run the same messages, and demand opposite outcomes.
+A mark outside the master's folder would be lost with its machine, and would refuse a new job in emptied folders. To hold the other side back does not help, as it has released epochs already.
 
 **Cost.** A command after a power cut that a listed master does not survive, or if a listed standby is not started. A new job waits 2.5 s for a standby whose machine does not answer.
 
 **Tests.** `test_restarted_workers_wait_for_a_silent_standby_that_may_know_better` and `test_a_blank_standby_begins_no_job_while_the_first_master_is_silent` in `tests/test_two_masters.py`;
-`test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back` and `test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job` in `tests/test_etcd.py`; `a_worker_that_caught_up_in_another_run_must_do_so_again` in `crates/node/tests/quorums.rs`.
+`test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back` and `test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job` in `tests/test_etcd.py`; `test_a_leader_on_an_old_etcd_makes_way_for_a_standby_that_is_ahead` there too;
+`a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that_falls_silent`, `a_master_takes_a_term_above_those_that_the_others_have_answered_with` and `a_worker_that_caught_up_in_another_run_must_do_so_again` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/all_voters_wiped`, `masters/blank_standby_founds_a_job`, `masters/blank_standby_vouches`.

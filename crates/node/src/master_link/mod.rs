@@ -79,6 +79,11 @@ impl MasterLink {
         }
     }
 
+    pub fn with_folder_secret(mut self, secret: u64) -> Self {
+        self.voter.folder_secret = secret;
+        self
+    }
+
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
     pub fn is(&self, link: LinkId) -> bool {
         self.session.as_ref().is_some_and(|session| session.link == link) || self.search.is(link)
@@ -180,6 +185,7 @@ impl MasterLink {
             Order::Alive => {}
             Order::Refused(line) => out.fail(line),
             Order::WrongJob(line) => self.pass_over(now, line, out),
+            Order::NameIsTaken => self.voter.was_turned_away = true,
             Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),
             Order::Standing(Standing { job, .. }) if self.is_other_job(job) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
@@ -254,8 +260,9 @@ impl MasterLink {
 
     /// For a worker that finds, only after the welcome, that its disk belongs to another job.
     pub fn disown_job(&mut self, now: Time, line: String, out: &mut Outbox) {
+        let Voter { knows_other_masters, folder_secret, .. } = self.voter;
         (self.job, self.term, self.voter) =
-            (None, 0, Voter { knows_other_masters: self.voter.knows_other_masters, ..Voter::default() });
+            (None, 0, Voter { knows_other_masters, folder_secret, ..Voter::default() });
         self.pass_over(now, line, out);
     }
 

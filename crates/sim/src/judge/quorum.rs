@@ -114,6 +114,12 @@ impl QuorumWatch {
             self.changes.insert(at.connection);
             self.asked_to_remove.extend(remove.iter().map(|name| (at.connection, name.clone())));
         }
+        // A process that was replaced has no vote, but its copy of the record is a true one.
+        if let ToMaster::Hello { role, .. } = message
+            && let RoleInfo::Worker { remembered: Some(state), .. } = &**role
+        {
+            self.remembered.push(state.roster.clone());
+        }
         let Some(heard) = self.workers.get_mut(&at.peer.to_string()) else { return };
         // What a dead process has sent can arrive after its successor's words, and says nothing of the disk any more.
         let is_latest = !self.greeted.range(at..).any(|end| end.peer == at.peer && *end != at);
@@ -126,13 +132,12 @@ impl QuorumWatch {
                         heard.disk_bytes = disk.fixed_bytes();
                     }
                     heard.run = remembered.as_ref().map(|state| state.roster.run);
-                    self.remembered.extend(remembered.iter().map(|state| state.roster.clone()));
                 }
             }
             ToMaster::Vote { round } => heard.last_vote = *round,
             ToMaster::Worker(report) if is_latest => heard.saved_roster = report.saved_roster,
             // A probe says nothing of whom the worker follows.
-            ToMaster::AskStanding => return,
+            ToMaster::AskStanding { .. } => return,
             _ => {}
         }
         (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);

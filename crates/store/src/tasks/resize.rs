@@ -20,7 +20,6 @@ pub struct GrowTask {
     pub(crate) needed_bytes: u64,
     pub(crate) wanted_bytes: u64,
     pub(crate) leave_free_bytes: u64,
-    pub(crate) ample_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -33,11 +32,6 @@ pub struct Grown {
 }
 
 impl GrowTask {
-    /// Grows beyond what is wanted, up to so many bytes, as far as that leaves as many free for others.
-    pub fn or_amply(self, ample_bytes: u64) -> Self {
-        Self { ample_bytes, ..self }
-    }
-
     pub fn run(self, disk: &dyn Disk) -> Grown {
         let refusal = self.grow(disk).err();
         Grown { data_bytes: disk.len(File::Data).ok(), refusal, free_bytes: disk.free_bytes() }
@@ -49,7 +43,6 @@ impl GrowTask {
             |bytes| len.saturating_add(free.saturating_sub(FOR_RECORDS_BYTES).saturating_sub(bytes));
         let target =
             self.wanted_bytes.min(leaving(self.leave_free_bytes)).max(self.needed_bytes.min(leaving(0)));
-        let target = target.max(self.ample_bytes.min(leaving(self.ample_bytes.max(self.leave_free_bytes))));
         // A quota shows only as a refusal, so the longest length that it allows is found by halving.
         let (mut step, mut outcome) = (target.saturating_sub(len), Ok(()));
         while step > 0 && len < target {
@@ -70,6 +63,8 @@ impl GrowTask {
 #[derive(Debug)]
 pub struct ShrinkTask {
     pub(crate) moves: Vec<Move>,
+    /// Moves of whole samples into each other's room, by way of memory. The store holds only the new copies.
+    pub(crate) rewrites: Vec<Move>,
     pub(crate) to_erase: Vec<Slot>,
     /// Neither file is left longer than this. Nothing that is held lies beyond.
     pub(crate) data_bytes: u64,
@@ -131,6 +126,22 @@ impl ShrinkTask {
             let moved =
                 |record| (new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record });
             records.extend(record.map(moved));
+        }
+        let mut lifted = Vec::new();
+        for Move { old, new, sequence, is_damaged, .. } in &mut self.rewrites {
+            let mut bytes = vec![0; total_len(&old.extents) as usize];
+            let record = index.record_of(old).unwrap_or(None).filter(|record| {
+                data::read(disk, &old.extents, 0, &mut bytes).is_ok() && blake3::hash(&bytes) == record.hash
+            });
+            *is_damaged = record.is_none();
+            if let Some(record) = record {
+                records
+                    .push((new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record }));
+                lifted.push((&new.extents, bytes));
+            }
+        }
+        for (extents, bytes) in lifted {
+            data::write(disk, extents, 0, &bytes)?;
         }
         index_file::write(disk, &self.to_erase, &records)?;
         for (file, bytes) in [(File::Data, self.data_bytes), (File::Index, self.index_bytes)] {
