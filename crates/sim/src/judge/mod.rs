@@ -202,7 +202,7 @@ impl Judge {
     /// After each call of a machine, once its actions are carried out.
     pub fn acted(&mut self, host: Host) -> Verdict {
         self.fence.acted()?;
-        if let Host::Worker(worker) = host { self.workers[worker].disk.check_budget() } else { Ok(()) }
+        if let Host::Worker(worker) = host { self.workers[worker].check_folder() } else { Ok(()) }
     }
 
     /// `before` is the release that the master's ledger held.

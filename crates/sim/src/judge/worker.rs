@@ -4,6 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -36,6 +40,7 @@ pub struct WorkerWatch {
     setup: WorkerSetup,
     fault_mix: FaultMix,
     pub disk: DiskWatch,
+    lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
     /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
@@ -107,6 +112,7 @@ impl WorkerWatch {
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
             disk,
+            lease_file: folder.lease.clone(),
             leases,
             last_given: None,
             discarded,
@@ -202,6 +208,18 @@ impl WorkerWatch {
             self.disk.suspend_budget(budget(readable_bytes));
         }
         Ok(())
+    }
+
+    /// What must hold between any two turns of the worker.
+    pub fn check_folder(&mut self) -> Verdict {
+        if let Some(release) = &self.process.handed_over {
+            ensure!(
+                self.leases.get(&self.lease_file.load(Relaxed)) == Some(release),
+                "barrier: {} revokes the lease on {release:?} before all its ranks have asked for another",
+                self.name
+            );
+        }
+        self.disk.check_budget()
     }
 
     pub fn knows_a_release(&self) -> bool {
