@@ -212,7 +212,14 @@ impl WorkerWatch {
 
     /// What must hold between any two turns of the worker.
     pub fn check_folder(&mut self) -> Verdict {
-        if let Some(release) = &self.process.handed_over {
+        let known = &self.process;
+        // Once the members have changed, to ask for an earlier release's epoch is to ask for another slice of it.
+        let is_unambiguous = |held: &&Release| {
+            known.release.as_ref().is_some_and(|last| {
+                last == *held || last.members == held.members && known.roster.as_ref() == Some(&held.members)
+            })
+        };
+        if let Some(release) = known.handed_over.as_ref().filter(is_unambiguous) {
             ensure!(
                 self.leases.get(&self.lease_file.load(Relaxed)) == Some(release),
                 "barrier: {} revokes the lease on {release:?} before all its ranks have asked for another",
