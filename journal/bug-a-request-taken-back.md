@@ -47,7 +47,7 @@ restarts the wait, and keeps a notebook that once looked at a slice from bringin
 **A look between a trainer's polls** cannot be told from a restart, so it gets the slice, which may have to be fetched again. That is all: the next poll renews the request, and the look then expires.
 A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice.
 Nor can a restarted trainer be told from a look until the worker has seen its old connection close. If the release comes first, its request raises `SliceExpired`, and may be made again.
-The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank.
+The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank, for a released slice that all ranks had given up.
 
 **Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and the three with `restart` in their names.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another, or a new process serves an earlier slice that no trainer has claimed.

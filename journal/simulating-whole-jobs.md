@@ -89,7 +89,9 @@ fault run catch all thirteen; [the table](checking-the-promises-from-outside.md#
 hash bugs also switch off the client's check, which would otherwise hide them. The thinnest catch is the hash after decoding, 9 of 600
 seeds: side information must be damaged between its write and its use.
 
-There are 49 now, and [all are caught](checking-the-promises-from-outside.md#all-49-after-the-code-had-moved).
+At 49, [all were caught](checking-the-promises-from-outside.md#all-49-after-the-code-had-moved). With 57, the simulation missed one in 1,644 seeds: taking a slice from trainers that have gone back to it.
+Its trainers drop a slice as soon as the next is released, and so never read the old one. The judge now watches the lease file itself, and catches that in about one seed of 1,000. The thinnest catch is going on while
+another master is silent, one of 1,600. The fault run was not repeated.
 
 One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
 still sent once for several owners. It was taken off the list.
