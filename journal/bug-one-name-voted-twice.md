@@ -13,6 +13,7 @@ Polls now name the members that are about to get a vote, and the release waits u
 
 **Cost.** Some 30 bytes in each hello for each voter that has restarted or joined. One more round trip before a release that has new members.
 
-**Tests.** `a_process_whose_name_another_has_taken_since_has_no_vote`, `a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name` and `a_process_that_was_frozen_while_all_were_restarted_has_no_vote` in `crates/node/tests/quorums.rs`.
+**Tests.** `a_process_whose_name_another_has_taken_since_has_no_vote`, `a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name`,
+`a_release_with_a_new_member_waits_until_every_member_has_been_told_of_it` and `a_process_that_was_frozen_while_all_were_restarted_has_no_vote` in `crates/node/tests/quorums.rs`.
 
 **Cases.** `masters/replaced_worker_votes_twice`.

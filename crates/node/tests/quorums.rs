@@ -659,6 +659,35 @@ fn a_majority_that_was_replaced_one_by_one_does_not_split_the_job() {
     assert!(!far.status().leads);
 }
 
+fn ask_for_epoch_1(stage: &mut Stage, running: &[LinkId], voting: &[LinkId]) {
+    for &link in running.iter().cycle().take(10 * running.len()) {
+        let goals =
+            stage.orders_to(link).filter_map(|it| if let Order::Direct(it) = it { it.goal } else { None });
+        let progress =
+            Some(GoalProgress { goal: goals.last().unwrap().id, ready: Some(0), ..Default::default() });
+        let (roster_version, asking) = (stage.roster_of(link).version, Some(1));
+        let ready =
+            WorkerReport { release_serial: 1, roster_version, asking, progress, ..Default::default() };
+        stage.say(link, &ToMaster::Worker(ready));
+        if running.last() == Some(&link) {
+            voting.iter().for_each(|&link| stage.vote(link));
+        }
+    }
+}
+
+/// One that has not been told could make up a majority with an earlier process of that name.
+#[test]
+fn a_release_with_a_new_member_waits_until_every_member_has_been_told_of_it() {
+    let (mut stage, running) = (leading(3), [W0, W1, W2, RESTARTED]);
+    stage.greet_as(RESTARTED, "w3", WORKER, listing_two(Voter::default()));
+    stage.answer_polls(&running);
+    stage.say(OPERATOR, &change(&["w3"], &[], false));
+    for (voting, members) in [(&[W0, W1, RESTARTED][..], 3), (&running, 4)] {
+        ask_for_epoch_1(&mut stage, &running, voting);
+        assert_eq!(stage.status().released_members.unwrap().count(), members);
+    }
+}
+
 /// A machine hangs and is evicted. Another is added under its name, and then the first wakes.
 #[test]
 fn a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name() {
@@ -666,19 +695,7 @@ fn a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name
     near.greet_as(RESTARTED, "w2", WORKER, listing_two(Voter::default()));
     near.answer_polls(&running);
     near.say(OPERATOR, &change(&["w2"], &[], false));
-    for &link in running.iter().cycle().take(30) {
-        let goals =
-            near.orders_to(link).filter_map(|it| if let Order::Direct(it) = it { it.goal } else { None });
-        let progress =
-            Some(GoalProgress { goal: goals.last().unwrap().id, ready: Some(0), ..Default::default() });
-        let (roster_version, asking) = (near.roster_of(link).version, Some(1));
-        let ready =
-            WorkerReport { release_serial: 1, roster_version, asking, progress, ..Default::default() };
-        near.say(link, &ToMaster::Worker(ready));
-        if link == RESTARTED {
-            running.iter().for_each(|&link| near.vote(link));
-        }
-    }
+    ask_for_epoch_1(&mut near, &running, &running);
     assert_eq!(near.status().released_members.unwrap().count(), 3);
 
     let mut far =
