@@ -15,4 +15,5 @@ A cut after which the loss is no lower is never the rate to go back to. Under co
 **What looked like another bug.** With no multicast and a `--rate` of ten times the ports', a first epoch cost 3.7 passes. The rate has no part in that. Four workers cost 3.48 passes at the ports' rate and 3.53 at ten times it,
 and twelve 3.90 and 3.95. The stream goes out once, unheard, and then each worker is sent its slice and a spare of 2 by unicast.
 
-**Test.** `loss_of_all_or_most_slows_nobody_though_requests_come_in_bunches` in `crates/node/src/sender/multicast/rate.rs`, which also has congestion with the same loss.
+**Tests.** `loss_of_all_or_most_slows_nobody_though_requests_come_in_bunches` in `crates/node/src/sender/multicast/rate.rs`, which also has congestion with the same loss,
+and `near_total_loss_a_change_that_chance_explains_is_no_difference` there.

@@ -354,4 +354,12 @@ mod tests {
             assert!(mean_rate(&mut RateController::default(), |_, _| loss) > 0.95, "{loss}");
         }
     }
+
+    #[test]
+    fn near_total_loss_a_change_that_chance_explains_is_no_difference() {
+        let losing = |lost| Frames { announced: 1000.0, settled: 1000.0, lost };
+        let trial = Trial { before: losing(1000.0), limit_before: None, cuts: 1, share: 0.5 };
+        assert!(trial.has_made_no_difference(losing(995.0)));
+        assert!(!trial.has_made_no_difference(losing(950.0)));
+    }
 }
