@@ -29,8 +29,13 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 6253b07 | `--upgrade-from` 9c50b6a, seeds 910503 and 910504 | 14 | 93 | 1,156 | D28 in 1 |
 | 6253b07 | `--launches`, seeds 910505 and 910506, and with `--upgrade-from` 9c50b6a, 910501 and 910502 | 9 | 80 | 219 | none |
 | b51a1d2 with dcb24f4 | seeds 910601 to 910610, mostly on the rounds that aim at masters; `--launches`, 910611 | 43 | 193 | 2,344 | D122 in 1, below |
+| a86d4cf | `take_back`, `change_then_die`, `rollback`, `remove_half`, `lose_etcd` and `power_cut`: seeds 910701 to 910720, ten with etcd and ten without | 135 | 481 | 7,372 | none |
+| a86d4cf | no round left out, seeds 910723 and 910724; `--launches`, 910721 and 910722 | 19 | 143 | 1,044 | D28 in 1 |
+| 8b8236a | `--launches`, elastic, on the rounds that lose machines: seeds 910801, 910916 and 910918 | 6 | 30 | 133 | D76 in 2, below |
+| deea7a0 | no round left out, seeds 911001 to 911005; `--launches`, 911006 and 911007. Three began under 9c50b6a | 37 | 223 | 2,173 | D28 in 2 |
+| deea7a0 | trials of `earlier_launch_wakes` with `--replace` | 3 | 11 | 100 | none |
 
-Under `--launches`, the releases are the epochs that were trained to their end. Most runs shared a machine that was overloaded several times.
+Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
 **The split at 5bdb37a** (seed 840808, 17 members, no etcd) took one cut, and a `members remove` without `--force` 2.1 s later. The master took the standby for reachable, it seems on an answer from just before
 the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later. [It is fixed](bug-removing-a-majority.md).
@@ -40,11 +45,14 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 **D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 54776ff, though no run there met it.
 So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
-**The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on.
+**The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.
 
 **The refusal at b51a1d2** (seed 910611) was of three machines that remembered three launches. Two of those had the same members, and it was taken for a tie all the same.
 
-**The check's own mistakes** in those trials were of three kinds. Three times it took another exit code of the job for the one that it waited for. Twice its 30 s for joining torchrun's rendezvous ran out,
+**The two waits at 8b8236a** (seed 910916) were of launches with no etcd that asked for `--replace`, as [the guide](../docs/run.md#after-losing-a-machine) now says. One had to: the earlier master was frozen, and most
+of its members were elsewhere. The check now gives the flag there. The other need not have: the silent machine had come to the new launch before it was lost, and so had left the earlier one.
+
+**The check's own mistakes** in the trials at 4f03f2e were of three kinds. Three times it took another exit code of the job for the one that it waited for. Twice its 30 s for joining torchrun's rendezvous ran out,
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.

@@ -87,11 +87,15 @@ class Site:
         is one that can outlive its head.
         """
         machines = [host for host in MACHINES if host != without]
-        self.hosts = hosts or self.rng.sample(machines, self.rng.choice([3, 4]))
+        earlier, self.hosts = self.hosts, hosts or self.rng.sample(machines, self.rng.choice([3, 4]))
+        # Only here does the guide ask for the operator's word: the silent machine may go on with a majority.
+        evicts = self.settings["is_elastic"] or self.settings["masters"] > 1
+        is_minority = 2 * len(set(earlier) & set(self.hosts)) < len(earlier)
+        self.replaces = bool(without) and evicts and is_minority and not self.settings["etcd"]
         self.head = self.hosts[self.settings["is_elastic"] and self.settings["masters"] > 1]
         self.launches += 1
         self.ranks = self.rng.choice([1, 1, 2])
-        self.note("launch", hosts=self.hosts, head=self.head)
+        self.note("launch", hosts=self.hosts, head=self.head, replaces=self.replaces)
         for host in self.rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
 
@@ -101,7 +105,7 @@ class Site:
         flags += "".join(f" --{name} {settings[name]}" for name in ["seed", "transport", "scheme", "spare"])
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
-        flags += " --validation val" * settings["validation"]
+        flags += " --validation val" * settings["validation"] + " --replace" * self.replaces
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.
