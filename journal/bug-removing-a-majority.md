@@ -30,3 +30,16 @@ so its next master raises the generation as well, with its first release at the 
 **Cost.** One more round and one more save before such a removal is confirmed.
 
 **Tests.** `quorums.rs`: `old_heartbeats_let_no_removal_overrule_the_releases_of_a_later_master`, and the one after it.
+
+## Removed workers elected a second master
+
+Found by a sweep of the simulation (seed 8044010052 at the time).
+
+**How it showed.** Two of three voters had been removed, and the third went on as a quorum by itself. Until the next release the two were still a majority of the voters, and elected a standby. An operator's
+removal of the third was then taken there with no `--force`, and the two histories overruled each other.
+
+**Fix.** A majority is a quorum only with at least one voter that no operator has removed, or if there is none, one of the new members (`is_quorum`), so it shares a worker with the quorum of those who are left.
+
+**Cost.** To remove half of the workers or more is not confirmed while all the rest are down.
+
+**Test.** `quorums.rs`: `workers_that_an_operator_has_removed_elect_no_second_master`.

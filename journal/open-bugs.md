@@ -38,6 +38,12 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). |
 
+## Senders and transports
+
+| test | cause |
+|---|---|
+| `a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass` | Seed 1294000359, under multicast, which has not been traced. Its job is like those of [the other long waits](bug-long-waits-in-the-simulation.md). A seed that drifts and passes is not thereby fixed. |
+
 ## Bytes
 
 | test | cause |

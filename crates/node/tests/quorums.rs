@@ -425,6 +425,19 @@ fn a_generation_that_an_old_vote_begins_is_also_begun_by_the_master_that_the_vot
 }
 
 #[test]
+fn workers_that_an_operator_has_removed_elect_no_second_master() {
+    let mut stage = left_with_one();
+    stage.answer_polls(&[W0]);
+    let copy = JobState { roster: stage.roster_of(W0), ..record().state };
+    let mut other = with_record(false);
+    for (link, name) in [(W1, "w1"), (W2, "w2")] {
+        other.greet_as(link, name, remembering(Some(copy.clone()), None), caught_up_in(RUN, 1));
+    }
+    other.answer_polls(&[W1, W2]);
+    assert!(!other.status().leads);
+}
+
+#[test]
 fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest() {
     let mut stage = with_record(false);
     stage.greet(W0, "w0", WORKER);

@@ -117,6 +117,12 @@ fn a_worker_says_so_if_a_slice_that_was_released_early_exceeds_its_disk() {
     assert_eq!(run(208_903).err(), None);
 }
 
+/// The simulated operator had left the validation part out, and so ignored a true complaint.
+#[test]
+fn a_released_slice_may_exceed_a_disk_only_with_its_validation_part() {
+    assert_eq!(run(1_294_000_809).err(), None);
+}
+
 /// Longer sweeps found these: a plan that waited for one sync after another, old fetches that held up an early
 /// start, and a peer that trickled for minutes.
 #[test]
@@ -195,4 +201,10 @@ fn a_seed_replays_exactly() {
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));
     }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass() {
+    assert_eq!(run(1_294_000_359).err(), None);
 }

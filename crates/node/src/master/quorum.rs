@@ -66,7 +66,11 @@ impl Electorate {
         workers: impl Iterator<Item = &'a WorkerSlot> + Clone,
         witness: Witness,
     ) -> bool {
-        if self.is_majority(workers.clone(), witness) {
+        // Those that an operator has left may be a quorum elsewhere, so those removed are none without one of them.
+        let has_a_kept_one = workers
+            .clone()
+            .any(|slot| slot.rights.is_required && (!slot.rights.is_voter || witness.vouches_for(slot)));
+        if has_a_kept_one && self.is_majority(workers.clone(), witness) {
             return true;
         }
         let mut required = workers.filter(|slot| slot.rights.is_required);

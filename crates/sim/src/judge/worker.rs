@@ -241,7 +241,8 @@ impl WorkerWatch {
 
     pub fn released_slice_exceeds_disk(&self) -> bool {
         let known = &self.process;
-        known.release.is_some() && self.setup.disk_bytes.is_some_and(|disk| known.readable_bytes > disk)
+        known.release.is_some()
+            && self.setup.disk_bytes.is_some_and(|disk| known.readable_bytes + known.validation_bytes > disk)
     }
 
     pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {
