@@ -417,7 +417,11 @@ impl WorkerWatch {
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
         ensure!(
-            [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),
+            known.release.as_ref() == Some(&release)
+                || self
+                    .last_given
+                    .as_ref()
+                    .is_none_or(|given| *given == release || given.serial < release.serial),
             "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
             self.last_given
         );
