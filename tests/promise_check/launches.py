@@ -125,7 +125,7 @@ class Site:
         torchrun = ["torchrun", *place.split(), "--nproc-per-node", str(self.ranks), "--no-python"]
         trainer = [python, "-B", Path(__file__).with_name("torch_trainer.py"), self.root]
         trainer += ["--earlier"] * bool(earlier)
-        variables = os.environ | {"GLOO_SOCKET_IFNAME": "eth0", "OMP_NUM_THREADS": "1"}
+        variables = os.environ | {"GLOO_SOCKET_IFNAME": "eth0", "OMP_NUM_THREADS": "1", "TMPDIR": self.root}
         with (self.root / f"{host}.log").open("a") as log:
             print(f"--- launch {self.launches} started at {time.monotonic():.3f}", file=log, flush=True)
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
