@@ -437,6 +437,75 @@ fn workers_that_an_operator_has_removed_elect_no_second_master() {
     assert!(!other.status().leads);
 }
 
+/// A master that knows that only `w0` was kept, and the state in its record.
+fn away_from_the_kept_one() -> (Stage, JobState) {
+    let mut stage = left_with_one();
+    stage.answer_polls(&[W0]);
+    let state = JobState { roster: stage.roster_of(W0), ..record().state };
+    (Stage::start(config(3), Some(Record::new(2, state.clone())), AnyLedger { is_shared: false }), state)
+}
+
+fn greet_the_removed(stage: &mut Stage, knows_other_masters: bool) {
+    for (link, name) in [(W1, "w1"), (W2, "w2")] {
+        stage.greet_as(link, name, WORKER, Voter { knows_other_masters, ..caught_up_in(RUN, 1) });
+    }
+    stage.report_roll_call(&[W1, W2], answered());
+}
+
+#[test]
+fn workers_that_are_added_back_elect_no_second_master() {
+    for have_come in [true, false] {
+        let (mut other, _) = away_from_the_kept_one();
+        if have_come {
+            greet_the_removed(&mut other, true);
+        }
+        other.say(OPERATOR, &change(&["w1", "w2"], &[], false));
+        if !have_come {
+            greet_the_removed(&mut other, true);
+        }
+        other.answer_polls(&[W1, W2]);
+        assert!(!other.status().leads);
+    }
+}
+
+#[test]
+fn workers_that_are_added_back_in_place_of_a_lost_one_are_not_overruled_when_it_returns() {
+    for has_standbys in [true, false] {
+        let (mut stage, mut further) = away_from_the_kept_one();
+        greet_the_removed(&mut stage, has_standbys);
+        stage.say(OPERATOR, &change(&["w1", "w2"], &[], has_standbys));
+        stage.answer_polls(&[W1, W2]);
+        [W1, W2].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+        assert!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))));
+
+        further.release.as_mut().unwrap().serial = 5;
+        stage.greet(W0, "w0", remembering(Some(further), None));
+        assert_eq!(stage.status().members.count(), 3);
+    }
+}
+
+#[test]
+fn all_members_can_be_replaced_one_by_one_within_an_epoch() {
+    let mut stage = with_record(false);
+    let voter = Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) };
+    let mut links = vec![W0, W1, W2];
+    for (number, &link) in links.iter().enumerate() {
+        stage.greet_as(link, &format!("w{number}"), WORKER, voter.clone());
+    }
+    stage.answer_polls(&links);
+    for number in 0..3 {
+        let (link, operator) = (LinkId(40 + number), LinkId(50 + number));
+        let (new, old) = (format!("n{number}"), format!("w{number}"));
+        stage.greet_as(link, &new, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
+        links.push(link);
+        stage.say(operator, &change(&[&new], &[&old], false));
+        links.iter().for_each(|&link| stage.vote(link));
+        links.iter().for_each(|&link| stage.say(link, &stage.having_saved(link)));
+        assert!(stage.orders_to(operator).any(|order| matches!(order, Order::Status(_))), "{old}");
+    }
+    assert_eq!(stage.status().members.names(), ["n0", "n1", "n2"]);
+}
+
 #[test]
 fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_rest() {
     let mut stage = with_record(false);

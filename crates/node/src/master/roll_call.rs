@@ -140,6 +140,12 @@ impl Master {
         self.witness() == Witness::Workers && heard * 2 < self.electorate.voters().len()
     }
 
+    /// Whether workers are here, and none of them lists another master.
+    pub(super) fn is_the_only_master(&self, now: Time) -> bool {
+        let mut live = self.workers.values().filter(|slot| slot.is_live(now)).peekable();
+        live.peek().is_some() && live.all(|slot| !slot.votes.knows_other_masters)
+    }
+
     fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
         self.roll_calls(now).find_map(|(call, since)| Some((clipped(call.ahead.clone()?), since)))
     }

@@ -91,6 +91,22 @@ impl Master {
                      the workers that you remove are stopped, repeat this with --force"
                 ));
             }
+            // The few that an operator has left are a quorum by themselves. Whoever is added to them would let those
+            // who were removed be another.
+            if self.electorate.kept_against_half().is_le()
+                && !after.required().is_subset(self.electorate.required())
+                && self.witness() == Witness::Workers
+                && !self.hears_quorum(now)
+            {
+                if !force && !self.is_the_only_master(now) {
+                    return Err(format!(
+                        "the job may go on at another master with {}; ask that one, or bring them here; or, once \
+                         they or the other masters are stopped, repeat this with --force",
+                        some_of(self.electorate.required().iter())
+                    ));
+                }
+                roster.awaits_generation = true;
+            }
             if takes_votes {
                 self.clear_workers(false);
             }

@@ -145,7 +145,7 @@ impl Receiver {
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) -> Option<Time> {
-        self.transport.set_starts_early(reading.early_start.is_some());
+        self.transport.set_early_start(reading.early_start);
         while let Some(next) = self.next_phase(now, cache, out) {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;

@@ -1,8 +1,8 @@
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_plan::{Share, Stream};
 use reshuffle_wire::{
-    control::RelayAddress,
+    control::{EarlyStart, LinkSettings, RelayAddress},
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES},
     pool::Pool,
@@ -323,6 +323,39 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
     };
     assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
+}
+
+/// The worker may hear of the early start before the fetch's end, or after it.
+#[test]
+fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
+    let rig = &mut awaiting_sample_0(100);
+    for (early_start_at, senders_asked) in [(None, 1), (Some(0), 2), (Some(1), 2)] {
+        let (mut senders, out) = (Upstream::new(), &mut Outbox::default());
+        senders.configure(&LinkSettings { peers: Some(Default::default()), ..Default::default() }, "w0", out);
+        let listed =
+            (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+        senders.set_relays(Time::ZERO, listed.collect(), out);
+        let mut hear = |senders: &mut Upstream, message: FromRelay, out: &mut Outbox| {
+            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+            for link in [1, 2] {
+                let body = &message::encode(&message)[LENGTH_BYTES..];
+                senders.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+            }
+            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+        };
+        let fetch = |senders: &mut Upstream, out: &mut Outbox| {
+            senders.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+            let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
+            link
+        };
+        hear(&mut senders, FromRelay::Probed { number: 0 }, out);
+        fetch(&mut senders, out);
+        senders.set_early_start(early_start_at.filter(|&at| at == 0).map(|_| EarlyStart::Asked));
+        hear(&mut senders, FromRelay::Fetched { number: 1 }, out);
+        senders.set_early_start(early_start_at.map(|_| EarlyStart::Asked));
+        let asked = BTreeSet::from([(); 4].map(|()| fetch(&mut senders, out)));
+        assert_eq!(asked.len(), senders_asked, "{early_start_at:?}");
+    }
 }
 
 #[test]

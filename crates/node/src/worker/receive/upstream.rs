@@ -15,7 +15,7 @@ use bytes::Bytes;
 use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_wire::{
     access::Role,
-    control::{LinkSettings, RelayAddress, TransportKind},
+    control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
@@ -46,6 +46,8 @@ pub enum Probe {
 pub struct Upstream {
     links: RelayLinks<Connection>,
     last_request: RequestId,
+    early_start: Option<EarlyStart>,
+    ended_on_purpose_up_to: RequestId,
     /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
     first_turn: usize,
     /// Present under multicast.
@@ -94,6 +96,8 @@ impl Upstream {
         Self {
             links: RelayLinks::new(),
             last_request: 0,
+            early_start: None,
+            ended_on_purpose_up_to: 0,
             first_turn: 0,
             member: None,
             kind: TransportKind::Relays,
@@ -151,9 +155,15 @@ impl Upstream {
         member.forgery.problem().or_else(|| member.reach.problem())
     }
 
-    pub fn set_starts_early(&mut self, starts_early: bool) {
+    pub fn set_early_start(&mut self, early_start: Option<EarlyStart>) {
         if let Some(member) = &mut self.member {
-            member.forgery.starts_early = starts_early;
+            member.forgery.starts_early = early_start.is_some();
+        }
+        // Senders end all fetches as an early start is asked for, which says nothing against them. To pass them
+        // over would pile the first reads up at one.
+        if mem::replace(&mut self.early_start, early_start) != early_start && early_start.is_some() {
+            self.ended_on_purpose_up_to = self.last_request;
+            self.links.states().for_each(|connection| connection.fruitless = Fruitless::default());
         }
     }
 
@@ -318,7 +328,8 @@ impl Upstream {
             }
             // A relay does this for its senders.
             let has_brought_nothing = link.state.consumed_bytes == link.state.consumed_before_fetches;
-            if ended.len() > ended_before && has_brought_nothing && self.kind != TransportKind::Relays {
+            let has_failed = ended[ended_before..].iter().any(|it| it.id > self.ended_on_purpose_up_to);
+            if has_failed && has_brought_nothing && self.kind != TransportKind::Relays {
                 link.state.fruitless = Fruitless::at(self.last_request);
             }
         }
