@@ -159,9 +159,8 @@ def with_epoch_loader(run):
                     optimizer.step()
                     optimizer.zero_grad()
                     visit("step")
-            if epoch == EPOCHS - 1:
-                optimizer.step()
             visit("epoch")
+        optimizer.step()
     except Stop:
         save(path, model, loader.state_dict())
     return model

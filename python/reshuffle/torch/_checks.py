@@ -9,6 +9,7 @@ from functools import partial
 from types import FrameType
 from typing import Any, NamedTuple
 
+import torch
 from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
@@ -22,6 +23,7 @@ from reshuffle.torch._loader import (
     current_framework,
     current_iterator,
     current_loader,
+    current_place,
     parts_of,
     watch,
 )
@@ -88,10 +90,9 @@ class Turn:
     is_read_through: bool = False
     """Whether a pass over most of the samples has run out."""
     idle_passes: int = 0
-    """How many passes in a row have gone beyond a peek, with no backward pass and no step in between."""
-    steps: int | None = None
-    passes: int | None = None
-    """The counts of steps and of backward passes as the latest did."""
+    """How many passes in a row have gone beyond a peek at one place in the program, with no work between."""
+    latest_pass: object = None
+    """That place, and the counts of steps and of backward passes."""
 
 
 class Watched(NamedTuple):
@@ -274,9 +275,7 @@ class ReadChecks:
         """A loader's process may have begun another, by loading a state."""
         (generation,) = self._generation.get()
         if self._turn and self._turn.generation != generation:
-            self._turn = replace(
-                self._turn, generation=generation, is_read_through=False, idle_passes=0, passes=None
-            )
+            self._turn = replace(self._turn, generation=generation, is_read_through=False, idle_passes=0)
         return self._turn
 
     def _check_batch(self, watched: Watched, batches: int) -> None:
@@ -284,10 +283,10 @@ class ReadChecks:
         turn = self._current_turn() if batches == PEEK_BATCHES + 1 else None
         if not (turn and watched.batch_size.get().at(turn.generation)):
             return
-        # Most epochs have one pass, and need no count of backward passes.
-        steps, passes = count_steps(), step_watch().backward.count() if turn.idle_passes else None
-        is_idle = turn.steps == steps and steps is not None and turn.passes in (None, passes)
-        turn.idle_passes, turn.steps, turn.passes = turn.idle_passes * is_idle + 1, steps, passes
+        steps = count_steps()
+        this_pass = current_place(), steps, step_watch().passes
+        is_idle = this_pass == turn.latest_pass and steps is not None and torch.is_grad_enabled()
+        turn.idle_passes, turn.latest_pass = turn.idle_passes * is_idle + 1, this_pass
         if turn.is_read_through or turn.idle_passes > IDLE_PASSES:
             raise epoch_repeated(turn.epoch, watched.framework.to_set_epoch)
 

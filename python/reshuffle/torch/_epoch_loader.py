@@ -15,7 +15,7 @@ from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer
+from reshuffle.torch._loader import Consumer, current_consumer, is_start_of_a_loop
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
 from reshuffle.torch._steps import last_optimizer
@@ -57,6 +57,10 @@ class EpochLoader:
     @property
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
+        # A loop that starts here has a pass to spare for batches that had no step, and may have no other.
+        if self._loop_epoch and is_start_of_a_loop("next_epoch"):
+            self._undo_peek_beyond()
+            self._loop_epoch = 0
         epoch = self._next_epoch()
         return max(epoch, self._loop_epoch)
 
@@ -124,7 +128,7 @@ class EpochLoader:
                         f"the DataLoader ended after {reader.taken} of {len(current.turns)} batches; "
                         "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
                     ) from stop
-                self._readers.count_batch(reader)
+                self._readers.count_batch(reader, batch)
                 yield batch
             reader.has_run_out = True
 

@@ -8,6 +8,8 @@ See journal/bug-batches-fetched-ahead.md.
 import math
 from collections import Counter
 
+from reshuffle.torch._held import Held
+
 
 class Pace:
     """Follows one stream of batches, which a wrapper may carry on from one epoch into the next.
@@ -23,6 +25,7 @@ class Pace:
         self.passes = self.rounds = 0
         self.is_in_lockstep = True
         """Whether work has followed each batch before the next was fetched."""
+        self.held: Held = Held(earlier.held if earlier else None)
         self._first_burst = 0
         self._bursts: Counter[int] = earlier._bursts.copy() if earlier else Counter()
         # How many backward passes and rounds a batch has had, at one time or another.
@@ -43,7 +46,9 @@ class Pace:
         """Whether those that have had no work may be yet to come, and not passed over."""
         if self.used == self.taken:
             return False
-        return not self.has_worked or self._lead > 0 or (self.passes > 0 and self._first_burst > 1)
+        if not self.has_worked:
+            return True
+        return self.held.is_holding and (self._lead > 0 or (self.passes > 0 and self._first_burst > 1))
 
     def add_work(
         self, passes: int, rounds: int, *, is_at_end: bool, is_closed: bool, is_one_step: bool
@@ -58,12 +63,12 @@ class Pace:
         if self.has_new_batches:
             self._end_burst(is_at_end)
         self.passes, self.rounds = self.passes + passes, self.rounds + rounds
-        used = (
-            self.taken - self._held(is_closed)
-            if self._bursts
-            else self._used_at_first(is_closed, is_one_step)
-        )
-        self.used = max(self.used, used)
+        if not self.held.is_holding:
+            self.used = self.taken
+        elif self._bursts:
+            self.used = max(self.used, self.taken - self._held(is_closed))
+        else:
+            self.used = max(self.used, self.held.passed_over + self._used_at_first(is_closed, is_one_step))
 
     @property
     def _usual_burst(self) -> int:
@@ -82,7 +87,7 @@ class Pace:
         # In a pass of only two bursts, one batch is what a wrapper would fetch.
         is_a_wrappers = burst == 1 and not self._bursts and self.used < self._first_burst
         if not self.has_worked:
-            self._first_burst = burst
+            self._first_burst = burst = burst - self.held.passed_over
         elif not is_at_end or burst == self._first_burst or is_a_wrappers:
             self._bursts[burst] += 1
             batches, (passes, rounds) = min(self._burst, self._usual_burst), self._latest_work
@@ -106,9 +111,10 @@ class Pace:
 
     def _used_at_first(self, is_closed: bool, is_one_step: bool) -> int:
         """With no second burst to go by, errs towards training on a batch again."""
-        has_gathered = self.passes == self.taken and self.rounds <= 1 and is_one_step
+        taken = self.taken - self.held.passed_over
+        has_gathered = self.passes == taken and self.rounds <= 1 and is_one_step
         if self._first_burst == 1 or not self.passes or has_gathered:
-            return self.taken
+            return taken
         if not is_closed:
             return 1
-        return min(self.passes if self.passes <= self.taken and is_one_step else self.rounds, self.taken)
+        return min(self.passes if self.passes <= taken and is_one_step else self.rounds, taken)

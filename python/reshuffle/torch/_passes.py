@@ -18,7 +18,7 @@ LOWEST_INDICES = 32
 FIRST_INDICES = 4
 # How many short passes may precede training, as for a normalisation's statistics.
 SHORT_PASSES = 3
-# How many of those may come in a row with no backward pass and no step.
+# How many of those may come from one place in the program, with gradients on but no backward pass.
 IDLE_PASSES = 2
 
 

@@ -3,17 +3,17 @@
 import json
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import torch
 
-from reshuffle.torch._loader import Consumer, current_consumer
+from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, count_steps, step_watch
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, step_watch
 
 
 @dataclass(frozen=True)
@@ -92,6 +92,8 @@ class Reader:
     is_open: bool = True
     has_run_out: bool = False
     has_worked_since_end: bool = False
+    place: int | None = None
+    """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
 
     @property
@@ -114,8 +116,6 @@ class Reader:
 
     def in_use(self) -> tuple["Reader", int]:
         """The iterator whose batches the loop has come to, and how many of them it has worked on."""
-        if self.has_left_its_loop and self.pace.has_worked and self.pace.may_hold_batches:
-            return self, self.taken  # what looked like a lead was passed over
         reader = self
         while reader.before and self.pace.used <= reader.offset:
             reader = reader.before
@@ -136,11 +136,16 @@ class Readers:
         self._sees_steps = count_own_steps is not None
         self._has_stepped = self._has_backward = False
         self._first_step: FirstStep | None = None
-        self._has_opened = False
         self._work = self._see_work()
         self._readers: list[Reader] = []  # the one that read last comes first
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
+
+    def see_work(self, losses: Iterable[Any]) -> None:
+        for reader in self._readers:
+            reader.pace.held.see_work(is_open=reader.is_open, steps=reader.pace.rounds)
+        if self._first_step:
+            self._first_step.note_backward(losses)
 
     def expect_steps(self) -> None:
         """Counts no batch before the first step either."""
@@ -153,9 +158,11 @@ class Readers:
 
     @contextmanager
     def open(self, over: Pass) -> Iterator[Reader]:
-        self._has_opened = True
         self._look()
         self._look_for_first_step()
+        if not self._count_own_steps:
+            with WORK_LOCK:
+                step_watch().observers.add(self)
         if not (self._has_stepped or self._count_own_steps or self._first_step_is_watched(over)):
             self._first_step = FirstStep()
         reader = Reader(over, current_consumer(), Pace(self._usual_pace()))
@@ -172,15 +179,20 @@ class Readers:
             reader.is_open = False
             if reader.has_run_out:
                 reader.consumer = current_consumer()
-                self._pass_over_unused(reader)
+                if reader in self._readers and self._is_evaluation(reader):
+                    self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
                 self._readers.remove(reader)
 
-    def count_batch(self, reader: Reader) -> None:
+    def count_batch(self, reader: Reader, batch: object) -> None:
         with WORK_LOCK:
             self._look()
             reader.taken += 1
             reader.pace.taken += 1
+            if not self._count_own_steps:
+                reader.pace.held.add(batch)
+            if reader.taken == PEEK_BATCHES and torch.is_grad_enabled():
+                reader.place = current_place()
             reader.has_read_since_step, reader.thread = True, threading.current_thread()
             self._readers = [reader, *(it for it in self._readers if it is not reader)]
 
@@ -194,9 +206,12 @@ class Readers:
         reader = self._guess_trainer()
         if reader is None or self._awaits_work(reader):
             return None
-        # An optimizer on copies of the weights, as under ZeRO, shows no gradients before its first step.
-        may_step = self._is_paced() and not reader.has_run_out
-        if may_step and self._first_step and self._first_step.has_optimizer():
+        if (
+            self._is_paced()
+            and not reader.has_run_out
+            and self._first_step
+            and self._first_step.may_step_on_copies()
+        ):
             return None
         # Updates by hand follow their backward pass at once.
         reader, batches = reader.in_use() if self._is_paced() else (reader, reader.taken)
@@ -260,8 +275,13 @@ class Readers:
             # Allow a few trial steps, as to warm up a compiled model.
             return reader.trained > 0 and sum(it.trained for it in others) > PEEK_BATCHES
         earlier = [it for it in others if it.is_long]
-        is_idle = not any(it.pace.has_worked for it in (reader, *earlier))
-        if is_idle and len(earlier) >= IDLE_PASSES and reader.taken > PEEK_BATCHES:
+        idle = [it for it in earlier if it.place == reader.place and not it.pace.has_worked]
+        if (
+            reader.place
+            and not reader.pace.has_worked
+            and len(idle) >= IDLE_PASSES
+            and reader.taken > PEEK_BATCHES
+        ):
             return True
         read = sum(it.taken for it in earlier)
         return reader.taken >= PEEK_BATCHES and is_repeat(len(earlier), read, len(reader.over.turns))
@@ -280,18 +300,11 @@ class Readers:
         is_call = not (consumer.is_for_statement or consumer.is_generator)
         return is_idle and is_call and reader.has_run_out and reader.taken <= PEEK_BATCHES
 
-    def _pass_over_unused(self, reader: Reader) -> None:
-        """Moves the position past the batches that the loop has left behind in a pass that has run out."""
-        if reader not in self._readers or self.is_being_read(reader.over):
-            return
-        is_all_stepped_on = reader is self._trainer and not reader.has_read_since_step
-        has_skipped_first = is_all_stepped_on and self._work.passes == self._work.passes_at_step
-        if (has_skipped_first and reader.has_left_its_loop) or self._is_evaluation(reader):
-            self._trainer, reader.trained = reader, reader.taken
-
     def _is_evaluation(self, reader: Reader) -> bool:
         """Whether a pass has had no work, and was not merely fetched ahead."""
         if not self._has_backward or reader.pace.has_worked or reader.taken <= PEEK_BATCHES:
+            return False
+        if self.is_being_read(reader.over):
             return False
         last = self._last_stepped_on
         is_again = last is not None and last.has_run_out and last.over.epoch == reader.over.epoch
@@ -315,7 +328,8 @@ class Readers:
         if reader.pace.has_worked or not (reader.is_open or reader.may_hold_batches):
             return False
         # A loop that has an optimizer and goes through many batches with no work is not using it.
-        is_early = reader.taken <= PEEK_BATCHES or (reader.is_open and not reader.consumer.is_loop)
+        is_held = reader.is_open and not reader.consumer.is_loop and reader.pace.held.may_hold()
+        is_early = (reader.taken <= PEEK_BATCHES or is_held) and torch.is_grad_enabled()
         return self._is_paced() or bool(is_early and self._first_step and self._first_step.has_optimizer())
 
     def _look_for_first_step(self) -> None:
@@ -325,10 +339,7 @@ class Readers:
             self._sees_steps = self._work.steps is not None
 
     def _see_work(self) -> Work:
-        if self._count_own_steps:
-            return Work(self._count_own_steps())
-        # A framework may yet take over, and has no use for backward passes.
-        return step_watch().work() if self._has_opened else Work(count_steps())
+        return Work(self._count_own_steps()) if self._count_own_steps else step_watch().work()
 
     def _look(self) -> None:
         """Takes in the work since the last look. Comes before every change, so that their order is known."""

@@ -2,14 +2,16 @@
 
 import functools
 import gc
+import os
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import torch
+from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import is_called_from
@@ -20,6 +22,7 @@ WEIGHTS_COMPARED = 16
 
 # A wrapper may fetch on one thread while another steps or saves.
 WORK_LOCK = threading.RLock()
+os.register_at_fork(after_in_child=WORK_LOCK._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 class Work(NamedTuple):
@@ -36,21 +39,28 @@ class Work(NamedTuple):
     """Steps of the optimizer that has stepped most often between two looks."""
 
 
+class Observer(Protocol):
+    def see_work(self, losses: Iterable[Any]) -> None:
+        """Called after a step, and before a backward pass. The `losses` are about to give gradients."""
+
+
 class StepWatch:
-    """Follows all of PyTorch's optimizers in this process."""
+    """Follows all of PyTorch's optimizers and backward passes in this process."""
 
     def __init__(self) -> None:
         self.last_optimizer: weakref.ref[Any] | None = None
         self.last_thread: threading.Thread | None = None
         self.shared_count: Shared[tuple[int]] = Shared((0,))
         """For loader processes to see. It leaves out compiled steps."""
+        self.passes = 0
+        """Backward passes, without those that run inside another."""
+        self.observers: weakref.WeakSet[Observer] = weakref.WeakSet()
         self._count = self._updates = self._rounds = self._passes_at_step = 0
         self._latest_steps: Counter[int] = Counter()
-        self.backward = BackwardPasses()
-        self._follows_backward = False
         self._has_compiled_step = False
         self._is_blind = False
         register_optimizer_step_post_hook(self._see_step)
+        _call_before_backward(self._see_backward)
 
     def count(self) -> int | None:
         """Goes up if there has been a step since the last call. None if steps cannot be seen."""
@@ -60,13 +70,21 @@ class StepWatch:
         return None if self._is_blind else self._count
 
     def work(self) -> Work:
-        """From the first call on, each step also counts the backward passes."""
         with WORK_LOCK:
-            self._follows_backward = True
             steps = self.count()
             self._rounds += max(self._latest_steps.values(), default=0)
             self._latest_steps.clear()
-            return Work(steps, self.backward.count(), self._passes_at_step, self._updates, self._rounds)
+            return Work(steps, self.passes, self._passes_at_step, self._updates, self._rounds)
+
+    def _see_backward(self, losses: Iterable[Any]) -> None:
+        if _is_in_backward() or torch.compiler.is_compiling():
+            return
+        with WORK_LOCK:
+            self.count()
+            self.last_thread = threading.current_thread()
+            self.passes += 1
+            for observer in list(self.observers):
+                observer.see_work(losses)
 
     def _see_step(self, optimizer: Any, *_: Any) -> None:
         if torch.compiler.is_compiling():
@@ -85,36 +103,30 @@ class StepWatch:
         self._add_step(optimizer)
 
     def _add_step(self, optimizer: object) -> None:
-        """Compiled steps have no `optimizer`. They are seen late, so each backward pass may have had one."""
+        """Compiled steps have no `optimizer`, and are seen only at the next look or backward pass."""
         with WORK_LOCK:
             self._count += 1
-            if not self._follows_backward:
-                return
-            seen, passes = self.backward.last_count, self.backward.count()
-            self._latest_steps[id(optimizer)] += max(passes - seen, 1) if optimizer is None else 1
-            self._updates += passes > self._passes_at_step
-            self._passes_at_step = passes
+            self._latest_steps[id(optimizer)] += 1
+            self._updates += self.passes > self._passes_at_step
+            self._passes_at_step = self.passes
+            for observer in list(self.observers):
+                observer.see_work(())
 
 
-class BackwardPasses:
-    """Counts those of all threads. PyTorch has no hook for them but numbers them, so an empty one can ask."""
+def _call_before_backward(hook: Callable[[Iterable[Any]], None]) -> None:
+    """PyTorch has no such hook, so this wraps the function that `backward` and `grad` both end in."""
+    autograd: Any = torch.autograd
+    if (run := getattr(autograd, "_engine_run_backward", None)) is None:
+        return
+    call_hook = _disable_dynamo(lambda losses: hook(losses))
 
-    def __init__(self) -> None:
-        self.last_count = self._own = 0
+    @functools.wraps(run)
+    def run_backward(outputs: Any, *arguments: Any, **options: Any) -> Any:
+        call_hook(outputs if options.get("accumulate_grad") else ())
+        return run(outputs, *arguments, **options)
 
-    def count(self) -> int:
-        if _is_in_backward():
-            self._note()
-        elif not _is_capturing():
-            with WORK_LOCK, torch.inference_mode(False):
-                leaf = torch.zeros((), dtype=torch.float32, device="cpu", requires_grad=True)
-                leaf.register_hook(self._note)
-                self._own += 1
-                leaf.backward()
-        return self.last_count
-
-    def _note(self, *_: Any) -> None:
-        self.last_count = max(self.last_count, torch._C._current_graph_task_id() + 1 - self._own)
+    wrapper = _disable_dynamo(run_backward, recursive=False)
+    autograd._engine_run_backward = autograd.graph._engine_run_backward = wrapper
 
 
 def _is_in_backward() -> bool:
@@ -137,10 +149,23 @@ class FirstStep:
         optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
         self._optimizers = [weakref.ref(it) for it in optimizers]
         self._before = self._gradients()
+        self._trained: list[weakref.ref[Any]] | None = None
         self.note_weights()
 
     def note_weights(self) -> None:
-        self._weights_before = self._weights()
+        self._weights_before = _weights(self._parameters())
+        self._trained_before = _weights(self._trained_weights())
+
+    def note_backward(self, losses: Iterable[Any]) -> None:
+        """The first one shows which weights are trained. An optimizer may have copies of them, or others."""
+        if self._trained is None and self._optimizers and not _is_capturing() and (leaves := _leaves(losses)):
+            self._trained = [weakref.ref(it) for it in leaves]
+            self._trained_before = _weights(leaves)
+
+    def may_step_on_copies(self) -> bool:
+        """As under ZeRO, whose optimizer shows no gradients before its first step."""
+        trained = self._trained_weights()
+        return bool(trained) and not _differ(self._trained_before, _weights(trained)) and self.has_optimizer()
 
     def has_gradients(self) -> bool:
         return bool(self._gradients() - self._before)
@@ -152,26 +177,46 @@ class FirstStep:
 
     def has_been_bypassed(self) -> bool:
         """Whether the weights have changed. With no step, the loop then updates them by hand."""
-        before = self._weights_before
-        return any(key in before and not torch.equal(it, before[key]) for key, it in self._weights().items())
+        return _differ(self._weights_before, _weights(self._parameters()))
+
+    def _trained_weights(self) -> list[Any]:
+        return [weights for it in self._trained or () if (weights := it()) is not None]
 
     def _parameters(self) -> Iterator[Any]:
         groups = (getattr(it(), "__dict__", {}).get("param_groups", ()) for it in self._optimizers)
         return (it for group in chain(*groups) for it in group["params"])
 
-    def _weights(self) -> dict[object, torch.Tensor]:
-        """Some values of each parameter. Its version would not do, since a write to `.data` passes it by."""
-        weights: dict[object, torch.Tensor] = {}
-        for parameter in self._parameters():
-            if _is_plain(it := _own_shard(parameter)):
-                some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
-                weights[id(parameter), it.shape, it.dtype, it.device] = some.nan_to_num()
-        return weights
-
     def _gradients(self) -> set[tuple[int, int]]:
         """Which there are, and how often each has been written to."""
         gradients = (getattr(it, "grad", None) for it in self._parameters())
         return {(id(it), it._version) for it in gradients if it is not None}
+
+
+def _leaves(losses: Iterable[Any]) -> list[Any]:
+    nodes = [node for it in losses if (node := getattr(it, "grad_fn", None)) is not None]
+    seen = set(nodes)
+    for node in nodes:
+        for other, _ in node.next_functions:
+            if other is not None and other not in seen:
+                seen.add(other)
+                nodes.append(other)
+    leaves = (it.variable for it in nodes if type(it).__name__ == "AccumulateGrad")
+    # A module swaps tensors of other kinds when it moves them, which a weak reference would prevent.
+    return [it for it in leaves if type(it) in (torch.Tensor, torch.nn.Parameter)]
+
+
+def _weights(parameters: Iterable[Any]) -> dict[object, torch.Tensor]:
+    """Some values of each parameter. Its version would not do, since a write to `.data` passes it by."""
+    weights: dict[object, torch.Tensor] = {}
+    for parameter in parameters:
+        if _is_plain(it := _own_shard(parameter)):
+            some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
+            weights[id(parameter), it.shape, it.dtype, it.device] = some.nan_to_num()
+    return weights
+
+
+def _differ(before: dict[object, torch.Tensor], now: dict[object, torch.Tensor]) -> bool:
+    return any(key in before and not torch.equal(it, before[key]) for key, it in now.items())
 
 
 def _own_shard(parameter: Any) -> Any:

@@ -1,0 +1,177 @@
+"""Whether the batches that a loop has fetched and not worked on are held for later, or were passed over.
+
+A batch that is held lives on, itself or as a copy that the fetching code has made. One that was passed over
+is gone. See journal/bug-batches-fetched-ahead.md.
+"""
+
+import gc
+import inspect
+import sys
+import weakref
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+from types import CodeType, FrameType, FunctionType, GeneratorType, ModuleType
+from typing import Any
+
+import torch
+from torch.utils.data import DataLoader, Dataset
+
+from reshuffle.torch._loader import Consumer, callers, current_consumer
+
+# How far to look for copies: up the stack, and among the objects that a frame refers to.
+FRAMES = 6
+OBJECTS = 1000
+# A longer first burst is followed only this far back.
+MOST_HELD = 64
+NOT_LOOKED_INTO = (
+    *(type, ModuleType, FunctionType, FrameType, GeneratorType),
+    *(torch.Tensor, torch.nn.Module, torch.optim.Optimizer, Dataset, DataLoader),
+)
+
+
+class Batch:
+    """Refers to a batch without keeping its tensors alive."""
+
+    def __init__(self, batch: object) -> None:
+        parts = _parts([batch])
+        self.arrays = [weakref.ref(it) for it in parts if _is_array(it)]
+        self.shapes = {tuple(it.shape) for it in parts if _is_array(it)}
+        texts = (it for it in parts if type(it) in (str, bytes) and not self.arrays)
+        self.containers = (list, tuple, dict, type(batch))
+        self.had_by: set[CodeType] = set()
+        """The code that had it in a variable, as the next was fetched."""
+        self._text = max(texts, key=len, default=None)
+
+    def is_alive(self) -> bool:
+        if self.arrays:
+            return any(it() is not None for it in self.arrays)
+        return self._text is None or sys.getrefcount(self._text) > 2
+
+    def is_among(self, parts: Iterable[object]) -> bool:
+        own = {id(it()) for it in self.arrays} | {id(self._text)}
+        return any(id(it) in own and it is not None for it in parts)
+
+
+class Held:
+    """Judges one stream of batches, as the work on each of its first two bursts of fetches begins.
+
+    Unless it finds that batches are held, the loop is taken to be done with each one before it fetches more.
+    """
+
+    def __init__(self, earlier: "Held | None" = None) -> None:
+        self.is_holding = False
+        self.passed_over = 0
+        """How many batches of the first burst were gone before those that are held."""
+        self._was_holding = bool(earlier and earlier.is_holding)
+        self._bursts_left, self._burst = 2, 0
+        self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
+        self._consumer = Consumer(None, False)
+        self._arrays: dict[tuple[int, int], weakref.ref[Any]] = {}
+
+    def may_hold(self) -> bool:
+        return len(self._batches) > 1 and self._batches[-2].is_alive()
+
+    def add(self, batch: object) -> None:
+        if not self._bursts_left:
+            return
+        self._consumer, self._burst = current_consumer(), self._burst + 1
+        if self._burst <= MOST_HELD:
+            self._look_at_callers()
+        self._batches.append(Batch(batch))
+
+    def see_work(self, *, is_open: bool, steps: int) -> None:
+        """Call it before a backward pass, which frees its batch. There were `steps` on earlier bursts."""
+        if not self._burst:
+            return
+        burst, self._burst, self._bursts_left = self._burst, 0, self._bursts_left - 1
+        # A `for` statement is done with each batch that it gets, even if it keeps it.
+        if not self.may_hold() or (self._bursts_left and is_open and self._is_in_a_plain_for_statement()):
+            self.is_holding, self._bursts_left = False, 0
+        elif self._bursts_left:
+            alive = [it.is_alive() for it in reversed(self._batches)][1:]
+            self.passed_over = burst - 1 - alive.index(False) if False in alive else 0
+            self.is_holding = self._was_holding or not is_open or self._has_handed_on_an_earlier_one()
+        else:
+            # What is left is a loop that gathers batches for one step, which takes them all.
+            self.is_holding |= burst == 1 or steps > 1
+        if not self._bursts_left:
+            self._batches.clear()
+            self._arrays.clear()
+
+    def _look_at_callers(self) -> None:
+        """Any array that has the latest batch's shape, and was made or written to since, may be a copy."""
+        frames = islice(callers(), 1 if self._consumer.is_loop else FRAMES)
+        variables = [(it.f_code, _variables(it)) for it in frames]
+        parts = [part for _, values in variables for part in _parts(values)]
+        arrays = {
+            _version(it): it for it in parts if _is_array(it) and not getattr(it, "requires_grad", False)
+        }
+        before, self._arrays = self._arrays, {key: weakref.ref(it) for key, it in arrays.items()}
+        if not self._batches:
+            return
+        latest = self._batches[-1]
+        for key, array in arrays.items():
+            if tuple(array.shape) in latest.shapes and not (key in before and before[key]() is array):
+                latest.arrays.append(self._arrays[key])
+        kinds = (object,) if self._consumer.is_loop else latest.containers
+        latest.had_by = {code for code, values in variables if latest.is_among(_parts(values, kinds))}
+
+    def _is_in_a_plain_for_statement(self) -> bool:
+        code = self._consumer.code
+        is_at_work = any(it.f_code is code for it in callers())
+        return is_at_work and self._consumer.is_loop and code in self._batches[-2].had_by
+
+    def _has_handed_on_an_earlier_one(self) -> bool:
+        """Whether the code at work has been given an earlier batch since the latest was fetched."""
+        frames = list(callers())
+        *earlier, latest = self._batches
+        if any(it.f_code is self._consumer.code or it.f_code in earlier[-1].had_by for it in frames):
+            return False
+        parts = _parts((value for it in frames for value in _variables(it)), latest.containers)
+        return any(it.is_among(parts) for it in earlier) and not latest.is_among(parts)
+
+
+def _is_array(it: Any) -> bool:
+    if issubclass(type(it), torch.Tensor):
+        return bool(not it.is_nested and not torch.nn.parameter.is_lazy(it) and it.ndim)
+    return type(it).__name__ == "ndarray"
+
+
+def _version(array: Any) -> tuple[int, int]:
+    return id(array), array._version if torch.is_tensor(array) and not array.is_inference() else 0
+
+
+def _parts(roots: Iterable[object], only: tuple[type, ...] = (object,)) -> list[Any]:
+    """These and what they refer to, nearest first. It never calls their code."""
+    found = list(roots)
+    seen = set(map(id, found))
+    for part in found:
+        if len(found) > OBJECTS:
+            break
+        kind = type(part)
+        if not issubclass(kind, only) or issubclass(kind, NOT_LOOKED_INTO):
+            continue
+        if kind is not dict or "__name__" not in part:  # type: ignore[operator]
+            for other in _referents(part):
+                if id(other) not in seen:
+                    seen.add(id(other))
+                    found.append(other)
+    return found
+
+
+def _referents(part: Any) -> list[object]:
+    """Of a long list only the end, where a batch would have been put."""
+    if type(part) in (list, tuple):
+        return list(part[-MOST_HELD:])
+    return gc.get_referents(part)[-MOST_HELD:]
+
+
+def _variables(frame: FrameType) -> list[object]:
+    variables = frame.f_locals
+    values = list(variables.values())
+    # Before Python 3.13 a function's frame keeps this copy, and so all that is in it.
+    is_copy = type(variables) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED
+    if is_copy and sys.getrefcount(variables) <= 3:
+        variables.clear()
+    return values

@@ -1,0 +1,566 @@
+"""Ordinary training loops over an EpochLoader, whose state is judged after every backward pass and step.
+
+A state is right if it lies behind every sample that has reached the weights, and before every one that will.
+"""
+
+import copy
+import json
+import os
+from contextlib import nullcontext
+from itertools import chain, count, cycle, islice
+from pathlib import Path
+
+import pytest
+import torch
+from torch.utils.checkpoint import checkpoint
+from torch.utils.data import DataLoader
+from tqdm import tqdm
+
+from cluster import in_parallel
+from reshuffle.torch import Dataset, EpochLoader
+from stop_and_resume import Preloading, fetch_ahead
+
+SAMPLES, BATCH, EPOCHS = 101, 8, 2
+BATCHES = 13 * EPOCHS
+
+
+class Places(Dataset):
+    """Each sample is its place in the order of all epochs."""
+
+    def __getitem__(self, index):
+        super().__getitem__(index)
+        return {"x": self.part.epoch * SAMPLES + index}
+
+
+class Loop:
+    def __init__(self, loader):
+        self.loader, self.model = loader, torch.nn.Linear(1, 1)
+        self.optimizer = torch.optim.SGD(self.model.parameters())
+        self.waiting, self.trained, self.saved = [], [], []
+
+    def loss(self, batch):
+        self.waiting += batch["x"].tolist()
+        return self.model(batch["x"][:, None] / 100).mean()
+
+    def step(self):
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+        self.note_update()
+
+    def note_update(self):
+        self.trained += self.waiting
+        self.waiting = []
+        self.save()
+
+    def save(self):
+        state = self.loader.state_dict()
+        start = json.loads(state["dataset"] or "{}").get("start", 0)
+        self.saved.append(
+            (max(self.trained, default=-1), SAMPLES * (state["epoch"] + state["is_over"]) + start)
+        )
+
+    def wrong_states(self):
+        return [
+            (last + 1, position)
+            for last, position in self.saved
+            if not last < position <= min((it for it in self.trained if it > last), default=SAMPLES * EPOCHS)
+        ]
+
+
+def on_device(batch):
+    return {"x": batch["x"].clone()}
+
+
+def plain(loop, batch, _number):
+    loop.loss(batch).backward()
+    loop.save()
+    loop.step()
+
+
+def accumulating(loop, batch, number):
+    loop.loss(batch).backward()
+    loop.save()
+    if number % 3 == 1:
+        loop.step()
+
+
+def twice(loop, batch, number):
+    loop.loss(batch).backward()
+    plain(loop, batch, number)
+
+
+def with_penalty(loop, batch, _number):
+    loss = loop.loss(batch)
+    (gradient,) = torch.autograd.grad(loss, loop.model.weight, create_graph=True)
+    (loss + gradient.square().sum()).backward()
+    loop.step()
+
+
+def checkpointed(loop, batch, _number):
+    loss = loop.loss(batch)
+    checkpoint(torch.sin, checkpoint(torch.sin, loss, use_reentrant=True), use_reentrant=False).backward()
+    loop.step()
+
+
+def with_anomaly_mode(loop, batch, number):
+    with torch.autograd.set_detect_anomaly(True):
+        plain(loop, batch, number)
+
+
+def by_hand(loop, batch, _number):
+    loop.loss(batch).backward()
+    loop.model.weight.data -= 0.01
+    loop.model.zero_grad()
+    loop.note_update()
+
+
+def by_hand_beside_an_optimizer(loop, batch, number):
+    if not loop.trained:
+        loop.model = copy.deepcopy(loop.model)
+    by_hand(loop, batch, number)
+
+
+def by_grad_beside_an_optimizer(loop, batch, _number):
+    loop.model = copy.deepcopy(loop.model)
+    loop.model.weight.data -= 0.01 * torch.autograd.grad(loop.loss(batch), loop.model.weight)[0]
+    loop.note_update()
+
+
+def with_evaluation(loop, batch, number):
+    plain(loop, batch, number)
+    with torch.inference_mode():
+        for other in islice(loop.loader, 2 * (number == 5)):
+            loop.model(other["x"][:, None] / 100)
+
+
+def saving_on_a_thread(loop, batch, number):
+    plain(loop, batch, number)
+    in_parallel(lambda _: loop.save(), [0])
+
+
+WORK = [
+    *(plain, accumulating, twice, with_penalty, checkpointed, with_anomaly_mode, with_evaluation),
+    *(by_hand, by_hand_beside_an_optimizer, by_grad_beside_an_optimizer, saving_on_a_thread),
+]
+
+
+def for_statement(loader, train, wrap=iter):
+    for _ in range(EPOCHS):
+        for batch in wrap(loader):
+            train(batch)
+
+
+def progress_bar(loader, train):
+    with Path(os.devnull).open("w") as nowhere:
+        for _ in range(EPOCHS):
+            for _, (_, batch) in enumerate(zip(count(), tqdm(loader, file=nowhere))):
+                batch = on_device(batch)
+                train(batch)
+
+
+def keeping_every_batch(loader, train):
+    kept = []
+    for _ in range(EPOCHS):
+        for batch in loader:
+            kept.append(batch)
+            train(batch)
+
+
+def endless(loader):
+    while True:
+        yield from loader
+
+
+def endless_generator(loader, train):
+    for batch in islice(endless(loader), BATCHES):
+        train(batch)
+
+
+def copying_generator(loader, train):
+    def batches():
+        for batch in chain.from_iterable([loader] * EPOCHS):
+            batch = on_device(batch)
+            yield batch
+
+    for batch in batches():
+        train(batch)
+
+
+def calls_of_next(loader, train, mode=nullcontext):
+    batches = iter(loader)
+    for _ in range(BATCHES):
+        with mode():
+            try:
+                batch = next(batches)
+            except StopIteration:
+                batch = next(batches := iter(loader))
+        batch = on_device(batch)
+        train(batch)
+
+
+def fetches_in_inference_mode(loader, train):
+    calls_of_next(loader, train, torch.inference_mode)
+
+
+def helper_function(loader, train):
+    batches = endless(loader)
+
+    def get_batch():
+        return on_device(next(batches))
+
+    for _ in range(BATCHES):
+        train(batch := get_batch())
+    return batch
+
+
+def prefetcher(loader, train):
+    for_statement(loader, train, lambda it: fetch_ahead(map(on_device, it), 1))
+
+
+def preloader(loader, train):
+    for_statement(loader, train, lambda it: Preloading(map(on_device, it)))
+
+
+LOOPS = [
+    *(for_statement, progress_bar, keeping_every_batch, endless_generator, copying_generator),
+    *(calls_of_next, fetches_in_inference_mode, helper_function),
+]
+SKIPS = [(), (0,), (0, 1, 2, 3, 4), (1,), (0, 2, 3, 7), (12, 13, 14), range(0, 26, 2), range(1, 26, 3)]
+
+
+def wrong_states(dataset, run, work=plain, skips=()):
+    loop, numbers = Loop(EpochLoader(DataLoader(dataset, BATCH))), count()
+
+    def train(batch):
+        if (number := next(numbers)) not in skips:
+            work(loop, batch, number)
+
+    run(loop.loader, train)
+    if loop.waiting:
+        loop.step()
+    assert loop.trained
+    return loop.wrong_states()
+
+
+@pytest.fixture
+def dataset(up):
+    return Places(up(1).socket("w0"), tail="pad")
+
+
+@pytest.mark.parametrize("run", LOOPS)
+def test_a_loop_may_pass_over_any_batches(dataset, run):
+    for skips in SKIPS:
+        for work in (plain, accumulating):
+            assert not wrong_states(dataset, run, work, skips), (skips, work)
+
+
+@pytest.mark.parametrize("work", WORK)
+def test_a_loop_may_work_on_a_batch_in_any_way(dataset, work):
+    for run in LOOPS:
+        assert not wrong_states(dataset, run, work, (0, 4)), run
+
+
+@pytest.mark.parametrize("run", [prefetcher, preloader])
+def test_a_wrapper_may_hold_copies_and_the_loop_pass_over_its_first_batch(dataset, run):
+    for skips in SKIPS[:2]:
+        for work in (plain, accumulating, checkpointed, by_hand):
+            assert not wrong_states(dataset, run, work, skips), (skips, work)
+
+
+def joined(batches):
+    return {"x": torch.cat([it["x"] for it in batches])}
+
+
+def in_groups(batches, sizes):
+    batches = iter(batches)
+    for size in cycle(sizes):
+        if not (group := list(islice(batches, size))):
+            return
+        yield group
+
+
+def keeps_an_example(loop):
+    batches = endless(loop.loader)
+    example = on_device(next(batches))
+    for batch in islice(batches, BATCHES - 1):
+        batch = on_device(batch)
+        plain(loop, batch, 0)
+    return example
+
+
+def skips_by_a_helper(loop):
+    def skip(batches):
+        for _ in range(4):
+            next(batches)
+
+    skip(batches := endless(loop.loader))
+    for batch in islice(batches, BATCHES - 4):
+        plain(loop, batch, 0)
+
+
+def filters_in_a_generator(loop):
+    for _ in range(EPOCHS):
+        for batch in (on_device(it) for it in loop.loader if it["x"][0] % SAMPLES > 10):
+            plain(loop, batch, 0)
+
+
+def drops_a_loss_that_is_not_finite(loop):
+    for number, batch in enumerate(islice(endless(loop.loader), BATCHES)):
+        loss = loop.loss(batch)
+        if number % 13 < 2:
+            loop.waiting.clear()
+            continue
+        loss.backward()
+        loop.step()
+
+
+def gathers_for_one_backward_pass(loop):
+    for _ in range(EPOCHS):
+        for group in in_groups(loop.loader, [3, 2, 1, 4]):
+            plain(loop, joined(group), 0)
+
+
+def gathers_for_one_step(loop):
+    for _ in range(EPOCHS):
+        for group in in_groups(loop.loader, [3, 2, 2, 4]):
+            for batch in group:
+                loop.loss(batch).backward()
+            loop.step()
+
+
+def packs_in_a_generator(loop):
+    for _ in range(EPOCHS):
+        for batch in map(joined, in_groups(loop.loader, [3, 2, 2, 4])):
+            plain(loop, batch, 0)
+
+
+def sums_losses(loop):
+    for _ in range(EPOCHS):
+        total = 0
+        for number, batch in enumerate(loop.loader, 1):
+            total += loop.loss(batch)
+            if number in (3, 5, 9, 13):
+                total.backward()
+                loop.step()
+                total = 0
+
+
+def takes_two_batches_a_step(loop):
+    batches = endless(loop.loader)
+    for _ in range(BATCHES // 2):
+        first, second = next(batches), next(batches)
+        plain(loop, joined([first, second]), 0)
+
+
+def compares_with_the_batch_before(loop):
+    before = None
+    for _ in range(EPOCHS):
+        for batch in loop.loader:
+            if before:
+                plain(loop, batch, 0)
+            before = batch
+
+
+def fetches_before_the_backward_pass(loop):
+    batches = islice(endless(loop.loader), BATCHES)
+
+    def get_batch():
+        batch = next(batches, None)
+        return batch and on_device(batch)
+
+    batch = get_batch()
+    for number in range(1, BATCHES + 1):
+        loss, before, batch = loop.loss(batch), batch, get_batch()
+        loss.backward()
+        if number % 2 == 0:
+            loop.step()
+    return before
+
+
+def prefetches_into_buffers(loop):
+    def prefetch(batches):
+        buffers = cycle(torch.zeros(2, BATCH, dtype=torch.long).unbind())
+        held = None
+        for batch in batches:
+            new = next(buffers)[: len(batch["x"])].copy_(batch["x"])
+            if held is not None:
+                yield {"x": held}
+            held = new
+        yield {"x": held}
+
+    for _ in range(EPOCHS):
+        for batch in prefetch(loop.loader):
+            plain(loop, batch, 0)
+
+
+def is_compiled(loop):
+    @torch.compile(backend="aot_eager")
+    def train(x):
+        loop.model(x[:, None] / 100).mean().backward()
+        loop.optimizer.step()
+
+    for batch in islice(endless(loop.loader), 1, BATCHES):
+        train(batch["x"])
+        loop.waiting = batch["x"].tolist()
+        loop.note_update()
+
+
+def updates_by_functions(loop):
+    weight = torch.ones(())
+    for batch in islice(endless(loop.loader), 1, BATCHES):
+        weight -= torch.func.grad(lambda weight, x: (weight * x).mean())(weight, batch["x"])
+        loop.waiting = batch["x"].tolist()
+        loop.note_update()
+
+
+def extracts_features(loop):
+    batches = endless(loop.loader)
+    with torch.no_grad():
+        for _ in range(BATCHES):
+            loop.loss(next(batches))
+            loop.note_update()
+
+
+PROGRAMS = [
+    *(keeps_an_example, skips_by_a_helper, filters_in_a_generator, drops_a_loss_that_is_not_finite),
+    *(gathers_for_one_backward_pass, gathers_for_one_step, packs_in_a_generator, sums_losses),
+    *(takes_two_batches_a_step, compares_with_the_batch_before, fetches_before_the_backward_pass),
+    *(prefetches_into_buffers, is_compiled, updates_by_functions, extracts_features),
+]
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_every_state_of_a_program_is_right(dataset, program):
+    program(loop := Loop(EpochLoader(DataLoader(dataset, BATCH))))
+    assert loop.saved
+    assert not loop.wrong_states()
+
+
+@pytest.mark.parametrize(("wrap", "skips"), [(iter, 1), (endless, 1), (lambda it: fetch_ahead(it, 1), 0)])
+def test_a_batch_may_have_no_tensors(up, wrap, skips):
+    dataset = Dataset(up(1).socket("w0"), tail="pad", transform=lambda key, _: key)
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for number, _keys in enumerate(islice(wrap(loop.loader), skips, 6), skips):
+        plain(loop, {"x": torch.arange(BATCH) + BATCH * number}, 0)
+    assert [position for _, position in loop.saved[1::2]] == list(range(BATCH * (skips + 1), 49, BATCH))
+
+
+def test_reading_runs_no_backward_pass(dataset):
+    """On a machine with a GPU, the first would start CUDA and threads, and no fork could then run one."""
+
+    def next_number():
+        leaf, numbers = torch.zeros((), requires_grad=True), []
+        leaf.register_hook(lambda _: numbers.append(torch._C._current_graph_task_id()))
+        leaf.backward()
+        return numbers[0]
+
+    loader, first = EpochLoader(DataLoader(dataset, BATCH)), next_number()
+    for _ in loader:
+        loader.state_dict()
+    assert next_number() == first + 1
+
+
+@pytest.mark.parametrize("wrap", [EpochLoader, lambda loader: loader], ids=["ours", "stock"])
+def test_three_short_passes_may_measure_and_calibrate(dataset, wrap):
+    loader = wrap(DataLoader(dataset, 1))
+
+    def measure():
+        return sum(batch["x"] for batch in islice(loader, 10))
+
+    dataset.set_epoch(0)
+    measure()
+    measure()
+    measure()
+    dataset.set_epoch(1)
+    with torch.no_grad():
+        for _ in range(3):
+            measure()
+
+
+@pytest.mark.parametrize("processes", [0, 2])
+def test_accelerate_may_pass_over_batches(dataset, processes):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=2)
+    loop = Loop(prepare(accelerator, DataLoader(dataset, BATCH, num_workers=processes)))
+    optimizer = accelerator.prepare(loop.optimizer)
+    for number, batch in enumerate(islice(endless(loop.loader), BATCHES)):
+        if number not in (0, 1, 5, 13):
+            with accelerator.accumulate(loop.model):
+                accelerator.backward(loop.loss(batch))
+                optimizer.step()
+            (loop.note_update if accelerator.sync_gradients else loop.save)()
+    assert not loop.wrong_states()
+
+
+def test_a_for_statement_may_train_on_the_batch_before(dataset):
+    loop, before = Loop(EpochLoader(DataLoader(dataset, BATCH))), None
+    for batch in loop.loader:
+        if before:
+            plain(loop, before, 0)
+        before = batch
+    assert not loop.wrong_states()
+
+
+def test_a_loop_may_replace_all_of_a_batch_that_was_fetched_ahead(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for batch in fetch_ahead(loop.loader, 1):
+        batch = on_device(batch)
+        plain(loop, batch, 0)
+    assert not loop.wrong_states()
+
+
+def starts_a_range(loader):
+    first = loader.next_epoch
+    print(first)
+    for _ in range(first, 1):
+        yield from loader
+
+
+def starts_a_while_statement(loader):
+    while loader.next_epoch < 1:
+        yield from loader
+
+
+def starts_from_a_helper(loader):
+    def resume():
+        return loader.next_epoch
+
+    epoch = resume()
+    while epoch < 1:
+        yield from loader
+        epoch += 1
+
+
+def resumed_with_waiting_batches(dataset):
+    """A loader whose state has left epoch 0 with its last two batches waiting for a step."""
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for number, batch in enumerate(loop.loader):
+        accumulating(loop, batch, number)
+    loop.loader.load_state_dict(loop.loader.state_dict())
+    return loop.loader
+
+
+@pytest.mark.parametrize("program", [starts_a_range, starts_a_while_statement, starts_from_a_helper])
+def test_a_loop_from_the_next_epoch_has_a_pass_for_batches_that_took_no_step(dataset, program):
+    assert len(list(program(resumed_with_waiting_batches(dataset)))) == 2
+
+
+def test_a_loop_may_be_handed_the_next_epoch_as_an_argument(dataset):
+    def passes(first):
+        return [batch for _ in range(first, 1) for batch in loader]
+
+    loader = resumed_with_waiting_batches(dataset)
+    assert len(passes(loader.next_epoch)) == 2
+
+
+def test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they(dataset):
+    def program(loader):
+        first = loader.next_epoch
+        first = json.loads(json.dumps(first))
+        for _ in range(first, EPOCHS):
+            yield loader.next_pass_length()
+
+    assert list(program(resumed_with_waiting_batches(dataset))) == [2 + 13]
