@@ -5,7 +5,7 @@
 
 **Cause.** [The position at a step](bug-position-counted-batches-handed-out.md) counted every batch that had been handed out by then. Steps alone cannot tell a batch that is held from one that is accumulated.
 
-**Fix.** The loader also counts backward passes. PyTorch has no hook for them, but numbers them, so an empty one on the CPU reads the count (`torch/_steps.py`).
+**Fix.** The loader also counts backward passes. PyTorch has no hook for them, so `torch/_steps.py` wraps the function that they all end in.
 A batch counts only once work has followed it. With F for a fetch, B for a backward pass and S for a step (`torch/_pace.py`):
 
 | loop | calls | bursts of fetches | held |
@@ -15,14 +15,15 @@ A batch counts only once work has followed it. With F for a fetch, B for a backw
 | fetches one ahead | FFB S FB S FB S | 2, 1, 1 | 1 |
 
 A wrapper holds as many batches as its first burst is longer than the usual one. Once nothing more comes it hands them over, at the rate of work seen so far. One that goes straight on into the next epoch keeps its count.
+The bursts are asked only if batches are [known to be held](bug-batches-passed-over.md).
 
 A thread that fetches ahead has no such order, so `state_dict` raises and names the remedy. It does not if the thread has never been ahead, or if the pass is over and each batch has had the same number of backward passes.
 
-Before the first step, a living optimizer whose weights have not changed shows that the loop will step. A whole pass with no backward pass is an evaluation if it ran under `no_grad` or on the epoch just trained on, and nothing of it waits.
+Before the first step, a living optimizer whose weights have not changed shows that the loop will step, unless the weights that the first backward pass reached have changed. A whole pass with no backward pass is an evaluation if it ran under `no_grad` or on the epoch just trained on, and nothing of it waits.
 
-Two other ways were weighed. Comparing the batches between steps fails when a `GradScaler` skips the first ones. Autograd's count of nodes needs no empty pass, but also rises when a loss is scaled after the next fetch.
+Two other ways were weighed. Comparing the batches between steps fails when a `GradScaler` skips the first ones. Autograd's count of nodes also rises when a loss is scaled after the next fetch.
 
-**Cost.** An empty backward pass of 30 µs, about once for each batch and each step of an `EpochLoader` in a loop of your own or under Accelerate. A state from before the first backward pass collects garbage once.
+**Cost.** A call before each backward pass, by way of a private name of PyTorch. Without that name, only steps are seen. A state from before the first backward pass collects garbage once.
 Under a thread, an epoch's end raises too if batches had unequal numbers of backward passes.
 
 **Tests.** `test_stop_and_resume.py` now has wrappers, two optimizers, closures, skipped steps, steps inside the backward pass, compiled steps and updates by hand. In `test_epoch_loader.py`:
@@ -35,14 +36,14 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 
 | this | looks like |
 |---|---|
-| a first step of two backward passes on one batch, with another held | a step on two gathered batches |
-| a loop that passes over its first batch | a wrapper that holds one |
+| a first step of a loop that has fetched another batch ahead itself | a step on two gathered batches |
+| a `for` statement that keeps each batch, and trains on it in the next round | one that passes over its first batch, and compares each later one with the one before |
+| a wrapper's batch of which the loop replaces every tensor before the backward pass | a first batch that a generator has filtered out |
 | a wrapper in a loop with no backward pass and no step | a loop with no wrapper |
-| updates by hand beside an idle optimizer of other weights | accumulation for ZeRO's first step, whose optimizer has copies with no gradients |
+| the first three batches of a loop with no backward pass, outside `no_grad` and beside an idle optimizer | a state from before the first gradient |
 
-Until there is a second burst to go by, other first steps on several batches count as one batch, so that a resume repeats the rest and skips none.
-And a pass with only one or two bursts shows too little of the rate of work, if that varies from batch to batch.
-Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
+A pass with only one or two bursts shows too little of the rate of work, if that varies from batch to batch.
+The opposite answer in the second and third pair was tried, and [put plain loops wrong](bug-batches-passed-over.md). Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
 and `torch.compile` crashed on it.
 
 ## A peek on one rank

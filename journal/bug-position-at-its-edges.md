@@ -12,7 +12,7 @@
 end of an epoch was taken for training, however little was left.
 
 **Fix.** Only a step that follows the loader's batches shows that the loop steps, and the state records it for the next process. A first step shows
-in gradients that change. If some of the weights' values change with no step, the loop updates them by hand, and the batches handed out count. Of sharded weights, the rank's own part is read. They are read anew after a step on a peek, which at first passed for an update by hand. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
+in gradients that change. If the weights change with no step, the loop updates them by hand, and the batches handed out count. Of sharded weights, the rank's own part is read. They are read anew after a step on a peek, which at first passed for an update by hand. A Lightning module with no optimizer moves with each batch that it has processed. Another `fit` goes on from the Trainer's last loader, whichever
 data module that had.
 
 A loaded state holds for its epoch until a step has been taken, or more has been read than a peek can be. Every rank sees the same steps. An iterator that has been

@@ -261,9 +261,9 @@ def test_a_loop_may_work_on_a_batch_in_any_way(dataset, work):
 
 
 @pytest.mark.parametrize("run", [prefetcher, preloader])
-def test_a_wrapper_may_hold_copies_and_the_loop_pass_over_its_first_batch(dataset, run):
-    for skips in SKIPS[:2]:
-        for work in (plain, accumulating, checkpointed, by_hand):
+def test_a_wrapper_may_hold_copies_and_the_loop_pass_over_some(dataset, run):
+    for skips in SKIPS:
+        for work in (plain, accumulating, twice):
             assert not wrong_states(dataset, run, work, skips), (skips, work)
 
 
@@ -564,3 +564,22 @@ def test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they(d
             yield loader.next_pass_length()
 
     assert list(program(resumed_with_waiting_batches(dataset))) == [2 + 13]
+
+
+def test_an_update_by_hand_may_change_a_single_weight(dataset):
+    loop, model = Loop(EpochLoader(DataLoader(dataset, BATCH))), torch.nn.Embedding(1000, 1)
+    optimizer = torch.optim.SGD(model.parameters())
+    for batch in islice(loop.loader, 3):
+        model(torch.tensor(1)).backward()
+        model.weight.data -= model.weight.grad
+        optimizer.zero_grad()
+        loop.waiting = batch["x"].tolist()
+        loop.note_update()
+    assert not loop.wrong_states()
+
+
+def test_a_loops_first_step_leaves_out_a_batch_that_it_has_fetched_ahead_itself(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    batch, _next = islice(_batches := iter(loop.loader), 2)
+    plain(loop, batch, 0)
+    assert not loop.wrong_states()

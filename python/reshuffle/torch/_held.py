@@ -61,8 +61,10 @@ class Held:
 
     def __init__(self, earlier: "Held | None" = None) -> None:
         self.is_holding = False
-        self.passed_over = 0
-        """How many batches of the first burst were gone before those that are held."""
+        self.is_behind = False
+        """Whether the latest work on the first burst was evidently not on its last batch."""
+        self.alive = 0
+        """How many of the latest batches lived, as work on the latest burst began. 0 if it is not known."""
         self._was_holding = bool(earlier and earlier.is_holding)
         self._bursts_left, self._burst = 2, 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
@@ -73,6 +75,7 @@ class Held:
         return len(self._batches) > 1 and self._batches[-2].is_alive()
 
     def add(self, batch: object) -> None:
+        self.alive = 0
         if not self._bursts_left:
             return
         self._consumer, self._burst = current_consumer(), self._burst + 1
@@ -82,16 +85,21 @@ class Held:
 
     def see_work(self, *, is_open: bool, steps: int) -> None:
         """Call it before a backward pass, which frees its batch. There were `steps` on earlier bursts."""
-        if not self._burst:
+        burst, self._burst, is_first = self._burst, 0, self._bursts_left == 2
+        if not burst:
+            self.is_behind = (
+                self.is_behind and self._bursts_left == 1 and self._has_handed_on_an_earlier_one()
+            )
             return
-        burst, self._burst, self._bursts_left = self._burst, 0, self._bursts_left - 1
+        self._bursts_left -= 1
+        alive = [it.is_alive() for it in reversed(self._batches)][1:]
+        self.alive = 1 + alive.index(False) if False in alive else 0
         # A `for` statement is done with each batch that it gets, even if it keeps it.
-        if not self.may_hold() or (self._bursts_left and is_open and self._is_in_a_plain_for_statement()):
+        if not self.may_hold() or (is_first and is_open and self._is_in_a_plain_for_statement()):
             self.is_holding, self._bursts_left = False, 0
-        elif self._bursts_left:
-            alive = [it.is_alive() for it in reversed(self._batches)][1:]
-            self.passed_over = burst - 1 - alive.index(False) if False in alive else 0
-            self.is_holding = self._was_holding or not is_open or self._has_handed_on_an_earlier_one()
+        elif is_first:
+            self.is_behind = self._has_handed_on_an_earlier_one()
+            self.is_holding = self.is_behind or self._was_holding or not is_open
         else:
             # What is left is a loop that gathers batches for one step, which takes them all.
             self.is_holding |= burst == 1 or steps > 1

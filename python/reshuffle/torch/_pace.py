@@ -26,7 +26,7 @@ class Pace:
         self.is_in_lockstep = True
         """Whether work has followed each batch before the next was fetched."""
         self.held: Held = Held(earlier.held if earlier else None)
-        self._first_burst = 0
+        self._first_burst = self._passed_over = 0
         self._bursts: Counter[int] = earlier._bursts.copy() if earlier else Counter()
         # How many backward passes and rounds a batch has had, at one time or another.
         self._rates: set[tuple[float, float]] = set(earlier._rates) if earlier else set()
@@ -68,11 +68,11 @@ class Pace:
         elif self._bursts:
             self.used = max(self.used, self.taken - self._held(is_closed))
         else:
-            self.used = max(self.used, self.held.passed_over + self._used_at_first(is_closed, is_one_step))
+            self.used = max(self.used, self._passed_over + self._used_at_first(is_closed, is_one_step))
 
     @property
     def _usual_burst(self) -> int:
-        return max(self._bursts, key=lambda it: (self._bursts[it], it), default=0)
+        return max(self._bursts, key=self._bursts.__getitem__, default=0)
 
     @property
     def _lead(self) -> int:
@@ -84,10 +84,13 @@ class Pace:
 
     def _end_burst(self, is_at_end: bool) -> None:
         burst = self.taken - self._taken_before
+        if self.held.is_holding and self.held.alive:
+            # Those that are gone with no work were passed over.
+            burst = max(min(burst, burst + self.held.alive - (self.taken - self.used)), 1)
         # In a pass of only two bursts, one batch is what a wrapper would fetch.
         is_a_wrappers = burst == 1 and not self._bursts and self.used < self._first_burst
         if not self.has_worked:
-            self._first_burst = burst = burst - self.held.passed_over
+            self._first_burst, self._passed_over = burst, self.taken - burst
         elif not is_at_end or burst == self._first_burst or is_a_wrappers:
             self._bursts[burst] += 1
             batches, (passes, rounds) = min(self._burst, self._usual_burst), self._latest_work
@@ -111,8 +114,8 @@ class Pace:
 
     def _used_at_first(self, is_closed: bool, is_one_step: bool) -> int:
         """With no second burst to go by, errs towards training on a batch again."""
-        taken = self.taken - self.held.passed_over
-        has_gathered = self.passes == taken and self.rounds <= 1 and is_one_step
+        taken = self.taken - self._passed_over
+        has_gathered = self.passes == taken and self.rounds <= 1 and is_one_step and not self.held.is_behind
         if self._first_burst == 1 or not self.passes or has_gathered:
             return taken
         if not is_closed:

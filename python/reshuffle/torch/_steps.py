@@ -17,8 +17,7 @@ from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 from reshuffle.torch._loader import is_called_from
 from reshuffle.torch._shared import Shared
 
-# How many of a parameter's values are compared, to see whether it has changed.
-WEIGHTS_COMPARED = 16
+INTEGERS_BY_SIZE = {2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 # A wrapper may fetch on one thread while another steps or saves.
 WORK_LOCK = threading.RLock()
@@ -206,12 +205,12 @@ def _leaves(losses: Iterable[Any]) -> list[Any]:
 
 
 def _weights(parameters: Iterable[Any]) -> dict[object, torch.Tensor]:
-    """Some values of each parameter. Its version would not do, since a write to `.data` passes it by."""
+    """A checksum of each parameter. Its version would not do, since a write to `.data` passes it by."""
     weights: dict[object, torch.Tensor] = {}
     for parameter in parameters:
         if _is_plain(it := _own_shard(parameter)):
-            some = it.detach().view(-1)[:: max(it.numel() // WEIGHTS_COMPARED, 1)]
-            weights[id(parameter), it.shape, it.dtype, it.device] = some.nan_to_num()
+            bits = it.detach().view(-1).view(INTEGERS_BY_SIZE[it.element_size()])
+            weights[id(parameter), it.shape, it.dtype, it.device] = bits.sum(dtype=bits.dtype)
     return weights
 
 
@@ -233,6 +232,7 @@ def _is_plain(parameter: Any) -> bool:
         and parameter.layout == torch.strided
         and not parameter.is_nested
         and parameter.is_contiguous()
+        and parameter.numel() > 0
         and parameter.untyped_storage().nbytes() >= parameter.nbytes
     )
 
