@@ -39,6 +39,7 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 | a first step of a loop that has fetched another batch ahead itself | a step on two gathered batches |
 | a `for` statement that keeps each batch, and trains on it in the next round | one that passes over its first batch, and compares each later one with the one before |
 | a wrapper's batch of which the loop replaces every tensor before the backward pass | a first batch that a generator has filtered out |
+| a loop that calls `next`, passes over its first batch and keeps the one before | one that fetches a batch ahead |
 | a wrapper in a loop with no backward pass and no step | a loop with no wrapper |
 | the first three batches of a loop with no backward pass, outside `no_grad` and beside an idle optimizer | a state from before the first gradient |
 

@@ -361,6 +361,14 @@ def compares_with_the_batch_before(loop):
             before = batch
 
 
+def keeps_all_labels(loop):
+    batches, labels = endless(loop.loader), []
+    for number in range(BATCHES):
+        labels.append((batch := next(batches))["x"])
+        if number % 13:
+            plain(loop, batch, 0)
+
+
 def fetches_before_the_backward_pass(loop):
     batches = islice(endless(loop.loader), BATCHES)
 
@@ -425,7 +433,7 @@ PROGRAMS = [
     *(keeps_an_example, skips_by_a_helper, filters_in_a_generator, drops_a_loss_that_is_not_finite),
     *(gathers_for_one_backward_pass, gathers_for_one_step, packs_in_a_generator, sums_losses),
     *(takes_two_batches_a_step, compares_with_the_batch_before, fetches_before_the_backward_pass),
-    *(prefetches_into_buffers, is_compiled, updates_by_functions, extracts_features),
+    *(keeps_all_labels, prefetches_into_buffers, is_compiled, updates_by_functions, extracts_features),
 ]
 
 
@@ -582,4 +590,13 @@ def test_a_loops_first_step_leaves_out_a_batch_that_it_has_fetched_ahead_itself(
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
     batch, _next = islice(_batches := iter(loop.loader), 2)
     plain(loop, batch, 0)
+    assert loop.saved[-1] == (BATCH - 1, BATCH)
+
+
+def test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_before(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    batch = next(batches := iter(loop.loader))
+    for _ in range(5):
+        _before, batch = batch, next(batches)
+        plain(loop, batch, 0)
     assert not loop.wrong_states()

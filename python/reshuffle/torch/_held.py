@@ -11,13 +11,13 @@ import weakref
 from collections import deque
 from collections.abc import Iterable
 from itertools import islice
-from types import CodeType, FrameType, FunctionType, GeneratorType, ModuleType
+from types import FrameType, FunctionType, GeneratorType, ModuleType
 from typing import Any
 
 import torch
 from torch.utils.data import DataLoader, Dataset
 
-from reshuffle.torch._loader import Consumer, callers, current_consumer
+from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer
 
 # How far to look for copies: up the stack, and among the objects that a frame refers to.
 FRAMES = 6
@@ -39,7 +39,7 @@ class Batch:
         self.shapes = {tuple(it.shape) for it in parts if _is_array(it)}
         texts = (it for it in parts if type(it) in (str, bytes) and not self.arrays)
         self.containers = (list, tuple, dict, type(batch))
-        self.had_by: set[CodeType] = set()
+        self.had_by: set[Consumer] = set()
         """The code that had it in a variable, as the next was fetched."""
         self._text = max(texts, key=len, default=None)
 
@@ -65,7 +65,7 @@ class Held:
         """Whether the latest work on the first burst was evidently not on its last batch."""
         self.alive = 0
         """How many of the latest batches lived, as work on the latest burst began. 0 if it is not known."""
-        self._was_holding = bool(earlier and earlier.is_holding)
+        self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
         self._bursts_left, self._burst = 2, 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
         self._consumer = Consumer(None, False)
@@ -87,22 +87,23 @@ class Held:
         """Call it before a backward pass, which frees its batch. There were `steps` on earlier bursts."""
         burst, self._burst, is_first = self._burst, 0, self._bursts_left == 2
         if not burst:
-            self.is_behind = (
-                self.is_behind and self._bursts_left == 1 and self._has_handed_on_an_earlier_one()
-            )
+            self.is_behind = self.is_behind and self._bursts_left == 1 and self._is_at_an_earlier_one()
             return
         self._bursts_left -= 1
         alive = [it.is_alive() for it in reversed(self._batches)][1:]
         self.alive = 1 + alive.index(False) if False in alive else 0
+        at_work = {it.f_code for it in callers()} if is_open and self.may_hold() else set()
+        have_had = [it for it in self._batches[-2].had_by if it.code in at_work] if at_work else []
         # A `for` statement is done with each batch that it gets, even if it keeps it.
-        if not self.may_hold() or (is_first and is_open and self._is_in_a_plain_for_statement()):
+        if not self.may_hold() or (is_first and any(it.is_loop for it in have_had)):
             self.is_holding, self._bursts_left = False, 0
         elif is_first:
-            self.is_behind = self._has_handed_on_an_earlier_one()
-            self.is_holding = self.is_behind or self._was_holding or not is_open
+            has_fetched_itself = bool(have_had) or self._consumer.code in at_work
+            self.is_behind = not has_fetched_itself and self._is_at_an_earlier_one()
+            self.is_holding = self.is_behind or self._was_holding
         else:
-            # What is left is a loop that gathers batches for one step, which takes them all.
-            self.is_holding |= burst == 1 or steps > 1
+            # Not so a loop that keeps every batch, nor one that gathers several for a single step.
+            self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
         if not self._bursts_left:
             self._batches.clear()
             self._arrays.clear()
@@ -110,7 +111,7 @@ class Held:
     def _look_at_callers(self) -> None:
         """Any array that has the latest batch's shape, and was made or written to since, may be a copy."""
         frames = islice(callers(), 1 if self._consumer.is_loop else FRAMES)
-        variables = [(it.f_code, _variables(it)) for it in frames]
+        variables = [(consumer_at(it), _variables(it)) for it in frames]
         parts = [part for _, values in variables for part in _parts(values)]
         arrays = {
             _version(it): it for it in parts if _is_array(it) and not getattr(it, "requires_grad", False)
@@ -123,20 +124,14 @@ class Held:
             if tuple(array.shape) in latest.shapes and not (key in before and before[key]() is array):
                 latest.arrays.append(self._arrays[key])
         kinds = (object,) if self._consumer.is_loop else latest.containers
-        latest.had_by = {code for code, values in variables if latest.is_among(_parts(values, kinds))}
+        latest.had_by = {it for it, values in variables if latest.is_among(_parts(values, kinds))}
 
-    def _is_in_a_plain_for_statement(self) -> bool:
-        code = self._consumer.code
-        is_at_work = any(it.f_code is code for it in callers())
-        return is_at_work and self._consumer.is_loop and code in self._batches[-2].had_by
-
-    def _has_handed_on_an_earlier_one(self) -> bool:
-        """Whether the code at work has been given an earlier batch since the latest was fetched."""
-        frames = list(callers())
-        *earlier, latest = self._batches
-        if any(it.f_code is self._consumer.code or it.f_code in earlier[-1].had_by for it in frames):
-            return False
-        parts = _parts((value for it in frames for value in _variables(it)), latest.containers)
+    def _is_at_an_earlier_one(self) -> bool:
+        """Whether the code at work has not the latest batch, but one that it got after a later fetch."""
+        *batches, latest = self._batches
+        at_work = {it.f_code for it in callers()}
+        earlier = (batch for batch in batches if not any(it.code in at_work for it in batch.had_by))
+        parts = _parts((value for it in callers() for value in _variables(it)), latest.containers)
         return any(it.is_among(parts) for it in earlier) and not latest.is_among(parts)
 
 

@@ -204,8 +204,10 @@ def is_start_of_a_loop(attribute: str) -> bool:
 
 def current_consumer() -> Consumer:
     frame = next(callers(), None)
-    if frame is None:
-        return Consumer(None, False)
+    return consumer_at(frame) if frame else Consumer(None, False)
+
+
+def consumer_at(frame: FrameType) -> Consumer:
     return Consumer(frame.f_code, dis.opname[frame.f_code.co_code[frame.f_lasti]] == "FOR_ITER")
 
 
