@@ -11,6 +11,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loops_first_step_leaves_out_a_batch_that_it_has_fetched_ahead_itself`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
 | `test_a_for_statement_may_train_on_the_batch_before`, `test_a_loop_may_replace_all_of_a_batch_that_was_fetched_ahead` | They [look like loops that pass over a batch](bug-batches-fetched-ahead.md#still-open). |
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
+| `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_be_handed_the_next_epoch_as_an_argument` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |

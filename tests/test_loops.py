@@ -600,3 +600,11 @@ def test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_b
         _before, batch = batch, next(batches)
         plain(loop, batch, 0)
     assert not loop.wrong_states()
+
+
+def test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for batch in islice(loop.loader, 3):
+        loop.loss(batch)
+        loop.note_update()
+    assert not loop.wrong_states()

@@ -66,7 +66,8 @@ class Held:
         self.alive = 0
         """How many of the latest batches lived, as work on the latest burst began. 0 if it is not known."""
         self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
-        self._bursts_left, self._burst = 2, 0
+        self._bursts_left: int = 2
+        self._burst = 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
         self._consumer = Consumer(None, False)
         self._arrays: dict[tuple[int, int], weakref.ref[Any]] = {}
