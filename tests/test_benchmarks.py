@@ -88,7 +88,8 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
         return process
 
     def switch_off(process):
-        with contextlib.suppress(ProcessLookupError):
+        # The id of one that was switched off before may be another test's by now.
+        if process.returncode is None:
             os.killpg(process.pid, signal.SIGKILL)
         process.wait()
 
