@@ -6,12 +6,15 @@
 
 **Fix.** Zeros must be what a writer ends a tar file with: two blocks, and the rest of a record. A repeated field is refused, as WebDataset does.
 
-**Cost.** A shard that is zeroed from a header on has the same bytes as a shorter one with a long record, so no rule is right for both. The usual factors pass.
-So does any up to 8,192 in GNU's format, unless the last entry ends in a block of zeros, or the zeros start at a page of a shard whose length fits the default factor.
-In other formats either of those last two signs refuses it. Such a shard is the very bytes of a cut download, as `test_a_cut_download_has_the_very_bytes_of_such_a_shard` shows.
-Such damage passes only if it starts just at a header and takes under 4 MiB. Zeros inside one entry's contents, or in a shard's last 10 KiB, cannot be
-told from data or padding.
+A later fix let every factor up to 8,192 pass, unless the zeros started at a page or took an entry's whole last block. But a download can stop at any byte, and any shard of
+up to 4 MiB is one record of some factor. Of 60 downloads of 400 small samples that were cut at random, 18 passed. That fix is undone.
 
-**Tests.** `zeros_in_place_of_entries_are_damage` and `entries_that_could_lead_outside_are_refused` in crates/corpus/tests/corpus/shards.rs; `test_a_shard_with_an_unusual_blocking_factor_is_read`.
+**Cost.** A shard that is zeroed from a header on has the same bytes as a shorter one with a long record, as `test_a_cut_download_has_the_very_bytes_of_such_a_shard` shows. So no rule is right for both, and
+a clear error beats lost samples. Factors up to 20 pass, and powers of two up to 2,048. So do 40, 100, 126, 200, 500, 1000, 4096 and 8192, unless the last entry ends in a block of zeros, or the zeros start at a page of a shard
+whose length fits the default factor. Others may be refused.
+
+**What is left.** A cut passes if it leaves a whole shard of one of those factors: always in the last 10 KiB, and earlier only if the length happens to fit. Nor can zeros inside one entry's contents be told from data.
+
+**Tests.** `zeros_in_place_of_entries_are_damage`, `zeros_from_the_last_block_of_an_entry_are_damage` and `entries_that_could_lead_outside_are_refused` in crates/corpus/tests/corpus/shards.rs; `test_a_shard_with_an_unusual_blocking_factor_is_read`.
 
 **Cases.** `corpus/tar_zero_filled`, `corpus/tar_repeated_key`.

@@ -242,6 +242,16 @@ def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
     assert indexed(folder)[0] == 1
 
 
+def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
+    """It has the very bytes of a shard of the first sample alone."""
+    for name in ["a.jpg", "b.jpg"]:
+        (folder / name).write_bytes(b"x" * 512)
+    subprocess.run(["tar", "-cf", "0.tar", "--remove-files", "a.jpg", "b.jpg"], cwd=folder, check=True)
+    whole = (folder / "0.tar").read_bytes()
+    (folder / "0.tar").write_bytes(whole[:1024].ljust(len(whole), b"\0"))
+    assert_refused(plan_of(folder), folder / "0.tar", "zeros")
+
+
 def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):
     sound = shard_with_a_long_record(folder, b"x" * (4096 - 512), "-b", "1000").read_bytes()
     rest = tarfile.TarInfo("b.jpg")

@@ -24,9 +24,9 @@ const END_MARKER_BYTES: u64 = 2 * BLOCK_BYTES;
 const RECORD_BYTES: u64 = 20 * BLOCK_BYTES;
 /// What `tar --blocking-factor` is usually set to. They pass only at a shard's end: elsewhere, a lost part of a download
 /// looks the same.
-const LONG_RECORD_BYTES: [u64; 7] = [16 << 10, 32 << 10, 64 << 10, 128 << 10, 256 << 10, 512 << 10, 1 << 20];
-/// GNU tar takes any factor, and one that gives over this much is taken for damage.
-const MAX_RECORD_BYTES: u64 = 4 << 20;
+const USUAL_FACTORS: [u64; 7] = [32, 64, 128, 256, 512, 1024, 2048];
+/// Each one more lets some cut downloads pass, and with all factors a third of them would.
+const RARE_FACTORS: [u64; 8] = [40, 100, 126, 200, 500, 1000, 4096, 8192];
 const PAGE_BYTES: u64 = 4096;
 
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
@@ -34,8 +34,7 @@ const REPACK: &str = "repack it from inside its folder with `tar --sort=name --d
 
 /// Returns how many entries are no data.
 pub fn divide(reader: impl BufRead, rules: Rules, sink: &mut dyn Sink) -> Result<u64, FormatError> {
-    let mut shard =
-        Shard { reader, rules, position: 0, archive_start: 0, zeros: 0, is_gnu: false, last_nonzero: 0 };
+    let mut shard = Shard { reader, rules, position: 0, archive_start: 0, zeros: 0, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     let (mut fields, mut left_out) = (FxHashSet::default(), 0);
     while let Some(member) = shard.next_file()? {
@@ -144,8 +143,6 @@ struct Shard<R> {
     archive_start: u64,
     /// How many bytes of zeros have just been read where a header was due.
     zeros: u64,
-    /// Whether the last header was in GNU tar's format.
-    is_gnu: bool,
     /// Where the last byte that is not zero was.
     last_nonzero: u64,
 }
@@ -159,28 +156,17 @@ impl<R: BufRead> Shard<R> {
             }
         }
         if self.zeros >= END_MARKER_BYTES + RECORD_BYTES {
-            if self.may_have_any_record() {
-                self.end_archive(
-                    self.position,
-                    (1..=MAX_RECORD_BYTES / BLOCK_BYTES).map(|it| it * BLOCK_BYTES),
-                )?;
-            } else {
-                self.end_archive(self.position, LONG_RECORD_BYTES)?;
-            }
+            let rare = if self.looks_cut() { &[][..] } else { &RARE_FACTORS };
+            self.end_archive(self.position, USUAL_FACTORS.iter().chain(rare).map(|it| it * BLOCK_BYTES))?;
         }
         Ok(None)
     }
 
-    /// Whether the zeros that end the shard are likelier to come from a `--blocking-factor` than from damage. That starts
-    /// inside an entry, or else where a page starts in a shard of default records. In formats other than GNU's either sign
-    /// is enough, since most of their writers take no factor, and some fill no record.
-    fn may_have_any_record(&self) -> bool {
+    /// Whether the zeros that end the shard start inside an entry, or where a page starts in a shard of default records.
+    fn looks_cut(&self) -> bool {
         let start = self.position - self.zeros;
-        let (is_at_a_page, has_default_length) =
-            (start.is_multiple_of(PAGE_BYTES), self.position.is_multiple_of(RECORD_BYTES));
-        let looks_cut =
-            if self.is_gnu { is_at_a_page && has_default_length } else { is_at_a_page || has_default_length };
-        start - self.last_nonzero <= BLOCK_BYTES && !looks_cut
+        start - self.last_nonzero > BLOCK_BYTES
+            || (start.is_multiple_of(PAGE_BYTES) && self.position.is_multiple_of(RECORD_BYTES))
     }
 
     /// Refuses the zeros before `end` unless they end a tar file with records of one of these lengths. A download that
@@ -218,7 +204,6 @@ impl<R: BufRead> Shard<R> {
             let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));
             let bytes = bytes.ok_or_else(|| damaged_at(offset))?;
             let kind = header.entry_type();
-            self.is_gnu = header.as_gnu().is_some();
             if !(kind.is_gnu_longname() || kind.is_gnu_longlink() || kind.is_pax_local_extensions()) {
                 overrides.bytes.get_or_insert(bytes);
                 break header;

@@ -126,6 +126,22 @@ fn zeros_from_a_page_that_starts_with_an_entry_are_damage() {
 }
 
 #[test]
+fn zeros_from_the_last_block_of_an_entry_are_damage() {
+    let files =
+        Vec::from_iter((0..39).map(|number| entries(&[(&format!("{number}.jpg"), &noise(number, 1000))])));
+    // Some writers fill the last record, and some do not.
+    for (record, kept) in [(10_240, 1), (10_240, 7), (10_240, 20), (512, 1), (512, 8), (512, 20)] {
+        let mut damaged = files[..kept].concat();
+        damaged.truncate(damaged.len() - 300);
+        damaged.resize((files.concat().len() + 1024).next_multiple_of(record), 0);
+        in_folder(|corpus| {
+            corpus.put("0.tar", damaged);
+            assert_refused(corpus.index(), &[&corpus.name("0.tar"), "zeros"]);
+        });
+    }
+}
+
+#[test]
 fn the_zeros_that_the_systems_tar_ends_in_are_no_damage() {
     for factors in [["1", "20"], ["20", "128"], ["20", "2048"], ["20", "126"], ["1", "1000"], ["20", "8192"]]
     {
