@@ -10,8 +10,10 @@ use std::collections::VecDeque;
 use super::{accounts::DiskPlan, entry::Place};
 use crate::{Arrival, MAX_PAYLOAD_BYTES, SampleId};
 
-/// About the most receivers that the groups in flight have together.
-const RECEIVERS_IN_FLIGHT: u64 = 384;
+/// About how many receivers the groups whose stripes interleave have together. To allow for more costs more than it saves.
+const RECEIVERS_IN_FLIGHT: u64 = 24;
+/// Beside a longer slice, those groups take so little of a disk that chance does no harm.
+const MOST_SLICE_SAMPLES: u32 = 24;
 /// The last ring of a lane has up to five samples.
 const MOST_PACKETS: u64 = 4;
 
@@ -46,12 +48,13 @@ impl DiskPlan {
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
-        let mut side = VecDeque::new();
+        let mut side = Vec::new();
         for (number, arrival) in self.awaited_arrivals().enumerate() {
-            side.extend(
-                arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (number + at_once, it)),
-            );
+            let gone_at = if self.is_striped(arrival) { number + at_once } else { number };
+            side.extend(arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (gone_at, it)));
         }
+        side.sort_by_key(|it| it.0);
+        let mut side = VecDeque::from(side);
         let kept = self.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
         let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
         let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
@@ -80,9 +83,9 @@ impl DiskPlan {
         self.may_have_stripes() && self.awaited_arrivals().any(|arrival| self.is_striped(arrival))
     }
 
-    /// Saves most jobs a look at every group.
+    /// Whether stripes can be in each other's way. It saves most jobs a look at every group.
     pub(super) fn may_have_stripes(&self) -> bool {
-        self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
+        self.slice_samples <= MOST_SLICE_SAMPLES && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
     }
 
     pub(super) fn is_striped(&self, Arrival { wants, uses, .. }: &Arrival) -> bool {
