@@ -17,10 +17,13 @@ Keeping groups apart would save those packets. But it puts them on one thread, o
 | 16 workers, 64 x 3 MB | 1.28, 0.21 | 1.00, 0.23 |
 | 12 workers, 72 x 3 MB, sigma 0.5 | 1.08, 0.26 | 1.00, 0.26 |
 | 8 workers, 48 x 5 MB, `--spare 0` | 1.36, 0.97 | 1.00, 1.00 |
-| 8 workers, 64 x 5 MB, `structured`, `--spare 1` | 1.12, 0.58 | 1.00, 0.79 |
+| 8 workers, 64 x 5 MB, `structured`, `--spare 1` | 1.12, 0.58 | 1.00, 0.68 |
 
-**Cost.** Those bytes. A worker allows for about 64 groups in flight in the whole job. With more, it makes room as it did before.
+**Cost.** Those bytes. A worker allows for two striped groups in flight, and for its share of a few more. With more, or in a slice of over 24 samples, it makes room as it did before.
+
+At first it allowed for 64 groups in the whole job, striped or not, in slices of any length. That made jobs dearer whose forecast had been right: 16 workers with 320 samples of 2.5 MB went from 0.18 to 0.22 of uncoded, and
+8 with 240 under `structured` from 0.35 to 0.54.
 
 **The read-back.** `plan --train-s` also left out the wait for [the read of the slice](reading-back.md). Each wait now lasts at least for that, at `--disk-rate`. With no rate, it says so.
 
-**Tests.** `test_plan_holds_for_a_few_samples_of_several_blocks_each`, `test_each_wait_lasts_until_the_slice_has_been_read_back`.
+**Tests.** `test_samples_of_several_blocks_cost_little_more_than_small_ones`, `test_plan_holds_for_a_few_samples_of_several_blocks_each`, `test_each_wait_lasts_until_the_slice_has_been_read_back`.

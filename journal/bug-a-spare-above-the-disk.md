@@ -21,4 +21,4 @@ would not. Such a new job is refused, with that spare.
 
 **Cost.** If it is refused, a job that began on other machines needs `--keep-spare`. Nodes that are started by hand are warned in the master's log, and not refused.
 
-**Tests.** `test_a_spare_above_the_disk_costs_at_most_half`, `test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does`, `test_a_new_job_whose_spare_the_machines_cannot_hold_is_refused`, `test_a_job_that_has_begun_goes_on_with_a_spare_that_no_longer_fits`.
+**Tests.** `test_a_new_job_of_larger_rows_may_have_either_spare_on_such_disks`, `test_a_spare_above_the_disk_costs_at_most_half`, `test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does`, `test_a_new_job_whose_spare_the_machines_cannot_hold_is_refused`, `test_a_job_that_has_begun_goes_on_with_a_spare_that_no_longer_fits`.

@@ -37,7 +37,20 @@ The last two rows lie below that bound, so it does not show that they must cost 
 - Heavy side information goes first, or is done without: the worst epochs moved by 0.05 at most, in either direction.
 - A worker takes nothing that its layout has no room for: the same.
 - The heaviest stay even before copies that are due: 5 workers gained, but 8 went from 0.76 to as much as 1.01.
+- Heavy samples leave their rings. Each goes plain, once in four epochs, to its next four owners, and is never side information. The turns went by id, and then so as to level the bytes. Heavy meant over a slice, or down to a 16th of one.
+  The mean epoch stayed as it was, and a worst one fell only where another rose:
 
-Sending heavy samples plain and in turn, outside their lanes, was only worked out. It leaves the last row at about 0.5.
+| workers, samples, sigma | worst of 120 epochs and 2 seeds: as it is | over a quarter of a slice, turns by id | turns by bytes |
+|---|---|---|---|
+| 6, 120, 1.5 | 0.59 | 0.50 | 0.62 |
+| 5, 100, 1.5 | 0.57 | 0.62 | 0.64 |
+| 8, 128, 2 | 0.72 | 0.69 | 0.67 |
+| 16, 256, 2 | 0.59 | 0.58 | 0.62 |
 
-**Tests.** `test_very_uneven_samples_cost_at_most_half_on_default_disks`, `test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare`, `test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning_names`.
+## The disk that the warning names
+
+It came from a formula, and 9 of 136 jobs still went over half on it (12 workers, 192 samples, sigma 2: 0.68). It also left out the validation split. It is now forecast like the job itself, and is doubled, and then
+the whole corpus, until it passes. The validation part comes on top.
+
+**Tests.** `test_very_uneven_samples_cost_at_most_half_on_default_disks`, `test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare`, `test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning_names`,
+`test_the_disk_that_the_warning_names_has_room_for_validation_too`.

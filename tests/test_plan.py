@@ -28,6 +28,12 @@ def assert_at_most_half(job, skips=1):
         assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
 
 
+def assert_forecast_at_most_half(job):
+    """Over more epochs than a test can run."""
+    worst = ask(f"plan {job} --epochs 300")["worst_epoch"]
+    assert worst["link_bytes"] <= worst["uncoded_bytes"] / 2
+
+
 @pytest.mark.parametrize(
     "flags", [*(f"--scheme {scheme}" for scheme in SCHEMES), "--sigma 1", "--disk 7MB", "--spare 0.5"]
 )
@@ -156,6 +162,13 @@ def test_a_new_job_whose_spare_does_not_fit_is_refused_with_one_that_does():
         assert epoch["link_bytes"] < epoch["uncoded_bytes"] * 0.45
 
 
+@pytest.mark.parametrize(("spare", "most"), [(2, 0.25), (4, 0.35)])
+def test_a_new_job_of_larger_rows_may_have_either_spare_on_such_disks(spare, most):
+    job = f"bench --workers 16 --samples 3200 --sample-size 10000 --disk 6MB --spare {spare} --epochs 8"
+    for epoch in ask(job)["epochs"][1:]:
+        assert epoch["link_bytes"] < epoch["uncoded_bytes"] * most
+
+
 def test_a_spare_that_does_not_fit_is_not_refused_while_it_keeps_under_half():
     ask("bench --workers 32 --samples 6400 --sample-size 4000 --disk 8MB --spare 16 --epochs 1")
 
@@ -188,10 +201,26 @@ def test_tiny_rows_cost_at_most_half(job):
     assert_at_most_half(job)
 
 
-@pytest.mark.parametrize("job", ["--workers 16 --samples 256", "--workers 8 --samples 128"])
+@pytest.mark.parametrize(
+    "job", ["--workers 16 --samples 256", "--workers 8 --samples 128", "--workers 12 --samples 192"]
+)
 def test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning_names(job):
     job += " --sigma 2 --sample-size 20000"
     (disk,) = re.findall(r"half of uncoded .* --disk (\d+)", run(f"plan {job}").stderr)
+    assert_at_most_half(f"{job} --disk {disk} --epochs 12")
+    assert_forecast_at_most_half(f"{job} --disk {disk}")
+    assert "half of uncoded" not in run(f"plan {job} --disk {disk}").stderr
+
+
+@pytest.mark.parametrize("command", ["plan", "bench"])
+def test_the_disk_that_the_warning_names_has_room_for_validation_too(tmp_path, command):
+    for split, sizes in [("train", [1000] * 120 + [100_000] * 6), ("val", [20_000] * 60)]:
+        (tmp_path / split).mkdir()
+        for number, size in enumerate(sizes):
+            (tmp_path / split / str(number)).write_bytes(bytes(size))
+    job = f"--corpus {tmp_path} --validation val --workers 6"
+    (disk,) = re.findall(r"half of uncoded .* --disk (\d+)", run(f"{command} {job} --epochs 1").stderr)
+    assert "half of uncoded" not in run(f"{command} {job} --disk {disk} --epochs 1").stderr
     assert_at_most_half(f"{job} --disk {disk} --epochs 12")
 
 
@@ -206,6 +235,7 @@ def test_samples_beyond_the_spare_cost_at_most_half_on_the_disk_that_the_warning
 def test_very_uneven_samples_cost_at_most_half_on_default_disks(job):
     """The first two are those of the case shuffle/rare_epoch_over_half."""
     assert_at_most_half(f"{job} --sample-size 200000 --epochs 12")
+    assert_forecast_at_most_half(f"{job.partition('--first-epoch')[0]} --sample-size 200000")
 
 
 @pytest.mark.parametrize("job", ["--workers 5 --samples 100", "--workers 17 --samples 203"])
@@ -283,6 +313,19 @@ def test_plan_holds_for_a_few_samples_of_several_blocks_each(job):
     plan = ask(f"plan {job} --epochs 12")
     _, *later = ask(f"bench {job} --epochs 13")["epochs"]
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 12, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--workers 8 --samples 240 --sigma 0.5 --scheme structured",
+        "--workers 32 --samples 1600 --sigma 0.5",
+        "--workers 16 --samples 256",
+    ],
+)
+def test_samples_of_several_blocks_cost_little_more_than_small_ones(job):
+    small, large = (ask(f"plan {job} --sample-size {size}") for size in ["250kB", "2500kB"])
+    assert large["link_bytes"] < 1.1 * 10 * small["link_bytes"]
 
 
 @pytest.mark.parametrize(

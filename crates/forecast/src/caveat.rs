@@ -42,7 +42,7 @@ pub enum Caveat {
     )]
     UnevenSamples {
         largest_bytes: u64,
-        /// A disk on which they can be coded.
+        /// A `--disk` that keeps the job under half.
         disk_bytes: u64,
     },
     #[error(
@@ -99,7 +99,7 @@ const DEVIATIONS: f64 = 4.5;
 const MAX_ORDER_BYTES: f64 = 200.0;
 
 /// Checks the job in a fraction of a second, whatever its size. `None` also for `uncoded` and the spares of
-/// which nothing is promised, and where workers pass samples on.
+/// which nothing is promised, and where workers pass samples on. `disk` is what the validation split leaves.
 pub fn caveat(
     spec: &JobSpec,
     key_bytes: KeyBytes,
@@ -107,6 +107,8 @@ pub fn caveat(
     disk: Option<u64>,
     transport: Transport,
 ) -> Option<Caveat> {
+    let validation_bytes = spec.sizes.ample_validation_part(workers);
+    let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let (sizes, slice_bytes) = (&spec.sizes, spec.sizes.bytes() as f64 / f64::from(workers));
     let disk_slices = disk.map(|disk| disk as f64 / slice_bytes.max(1.0));
     // A disk of less than one slice is an error, which gets a line of its own.
@@ -123,8 +125,13 @@ pub fn caveat(
     if sizes.samples() < workers.max(MIN_SAMPLES) {
         return Some(tiny_slices);
     }
-    let uneven =
-        Caveat::UnevenSamples { largest_bytes: sizes.largest(), disk_bytes: ample_disk(spec, workers, disk) };
+    let will_do = |bytes| {
+        Model::of(spec, key_bytes, workers, Some(bytes as f64 / slice_bytes), transport).stays_under_half()
+    };
+    let uneven = || Caveat::UnevenSamples {
+        largest_bytes: sizes.largest(),
+        disk_bytes: ample_disk(spec, workers, disk, will_do) + validation_bytes,
+    };
     let mut model = Model::of(spec, key_bytes, workers, disk_slices, transport);
     let outlook = model.outlook();
     if outlook == Outlook::UnderHalf {
@@ -133,7 +140,7 @@ pub fn caveat(
             && workers <= FEW_WORKERS
             && sizes.slice_deviation(workers) > FICKLE_DEVIATION;
         let sure_bytes = disk.unwrap_or((spec.spare * slice_bytes) as u64);
-        return (is_fickle && sure_bytes < sizes.bytes()).then_some(uneven);
+        return (is_fickle && sure_bytes < sizes.bytes()).then(uneven);
     }
 
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
@@ -158,18 +165,21 @@ pub fn caveat(
     Some(if !long_slices.stays_under_half() {
         Caveat::TinySamples { mean_bytes }
     } else if sizes.largest() > mean_bytes && model.stays_under_half() {
-        uneven
+        uneven()
     } else {
         tiny_slices
     })
 }
 
-/// Room for the layout if each slice had the largest sample too. Where that is too little, or `disk` has it, the corpus.
-fn ample_disk(spec: &JobSpec, workers: u32, disk: Option<u64>) -> u64 {
+/// Room for the layout if each slice had the largest sample too, or twice that. If neither will do, the corpus.
+fn ample_disk(spec: &JobSpec, workers: u32, disk: Option<u64>, will_do: impl Fn(u64) -> bool) -> u64 {
     let slice_bytes = spec.sizes.bytes() / u64::from(workers) + spec.sizes.largest();
-    let bytes = ((1.0 + spec.spare) * slice_bytes as f64) as u64;
-    let may_do = workers > FEW_WORKERS && disk.is_none_or(|disk| disk < bytes);
-    if may_do { bytes.min(spec.sizes.bytes()) } else { spec.sizes.bytes() }
+    let is_between = |bytes| disk < Some(bytes) && bytes < spec.sizes.bytes();
+    [1.0, 2.0]
+        .map(|times| (times * (1.0 + spec.spare) * slice_bytes as f64) as u64)
+        .into_iter()
+        .find(|&bytes| workers > FEW_WORKERS && is_between(bytes) && will_do(bytes))
+        .unwrap_or(spec.sizes.bytes())
 }
 
 /// The fewest workers for a scaled-down copy. With fewer, each disk would hold much of the corpus, and the

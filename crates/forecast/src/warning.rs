@@ -51,12 +51,13 @@ pub fn warnings(
     transport: Transport,
 ) -> Vec<Warning> {
     let disk = typical_disk(spec, members.count(), disks);
+    let caveat = caveat(spec, key_bytes, members.count(), disk, transport);
     let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let passes = jump_passes(spec, key_bytes, members, disk, transport);
     let Excess { returns, meetings } = excess(spec, members);
     let excess = returns.max(meetings);
     let all = [
-        caveat(spec, key_bytes, members.count(), disk, transport).map(Warning::OverHalf),
+        caveat.map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),

@@ -138,7 +138,7 @@ impl SizeProfile {
         self.ample_slice(workers).saturating_add(self.ample_validation_part(workers))
     }
 
-    pub(crate) fn ample_validation_part(&self, workers: u32) -> u64 {
+    pub fn ample_validation_part(&self, workers: u32) -> u64 {
         Self::of_runs(self.validation.clone()).ample_slice(workers)
     }
 

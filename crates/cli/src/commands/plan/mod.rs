@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
-    Forecast, Idle, Job, KeyBytes, Rates, Training, caveat, forecast, idle_times, least_passes, least_spare,
+    Forecast, Idle, Job, KeyBytes, Rates, Training, Warning, forecast, idle_times, least_passes, least_spare,
     steady_forecast, warnings,
 };
 use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
@@ -127,8 +127,10 @@ pub fn run(args: Args) -> Result<()> {
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = args.job(&corpus, rates, validation)?;
-    let caveat = caveat(&job.spec, job.key_bytes, job.members.count(), job.disk, job.transport);
-    for warning in warnings(&job.spec, job.key_bytes, &job.members, &[job.disk.into()], job.transport) {
+    let with_validation = JobSpec { sizes: corpus.profile.clone(), ..job.spec.clone() };
+    let warnings =
+        warnings(&with_validation, job.key_bytes, &job.members, &[args.disk.into()], job.transport);
+    for warning in &warnings {
         eprintln!("warning: {warning}");
     }
     // A path that cannot be written should fail now, not after minutes of planning.
@@ -158,7 +160,7 @@ pub fn run(args: Args) -> Result<()> {
             pass_s: job.pass_s(),
             groups: job.transport.multicast().map(|multicast| multicast.groups.count()),
             limit_period_s: limit_period_s(&job),
-            caveat: caveat.map(|caveat| caveat.to_string()),
+            caveat: warnings.iter().find(|it| matches!(it, Warning::OverHalf(_))).map(Warning::to_string),
             spare_for_target: args.target_period.map(|target| args.spare_for(&job, target)).transpose()?,
             schemes: if args.compare { rows.collect::<Result<_>>()? } else { Vec::new() },
             choice: (args.compare || args.network.is_described())
