@@ -27,3 +27,9 @@ At first it allowed for 64 groups in the whole job, striped or not, in slices of
 **The read-back.** `plan --train-s` also left out the wait for [the read of the slice](reading-back.md). Each wait now lasts at least for that, at `--disk-rate`. With no rate, it says so.
 
 **Tests.** `test_samples_of_several_blocks_cost_little_more_than_small_ones`, `test_plan_holds_for_a_few_samples_of_several_blocks_each`, `test_each_wait_lasts_until_the_slice_has_been_read_back`.
+
+## Slices of a few hundred bytes
+
+This is still open. With four samples a worker, `bench` over `plan` is 1.00 for samples of 30 kB, 1.01 for 3 kB, 1.02 for 1 kB and 1.04 for 300 bytes. The difference is some tens of bytes for each worker and epoch, whatever
+the size. The forecast counts the least that a master's orders take, which is right for most epochs. But epoch 1 takes 180 bytes more for each worker, and
+now and then another does, by the timing.

@@ -315,6 +315,13 @@ def test_plan_holds_for_a_few_samples_of_several_blocks_each(job):
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 12, rel=0.05)
 
 
+def test_plan_holds_for_slices_of_a_few_hundred_bytes():
+    job = "--workers 16 --samples 64 --sample-size 100 --sigma 1"
+    _, *later = ask(f"bench {job} --epochs 13")["epochs"]
+    real = sum(epoch["link_bytes"] for epoch in later) / 12
+    assert ask(f"plan {job} --epochs 12")["link_bytes"] == pytest.approx(real, rel=0.02)
+
+
 @pytest.mark.parametrize(
     "job",
     [

@@ -528,6 +528,33 @@ mod tests {
 
     proptest! {
         #[test]
+        fn a_mangled_block_of_rings_yields_no_wrong_bytes(
+            edits in prop::collection::vec((0..250usize, any::<u8>()), 1..4),
+            holds: Mask,
+            wants: Mask,
+        ) {
+            let samples = Vec::from_iter((0..12u8).map(|id| vec![id; usize::from(id % 5)]));
+            let labels = (0..).zip(&samples).map(|(id, bytes)| Label::of(id, "", bytes)).collect();
+            let copy = |sample: usize, _, into: &mut [u8]| {
+                samples.get(sample).filter(|it| it.len() == into.len()).map(|it| into.copy_from_slice(it)).ok_or(())
+            };
+            let header = Header::new(labels, rings(12).collect(), 0);
+            let mut bytes = encode(&header, &mut vec![], &mut vec![], copy).unwrap().to_vec();
+            for (at, byte) in edits {
+                let at = at % bytes.len();
+                bytes[at] = byte;
+            }
+            let Ok(mut block) = Block::parse(&mut bytes) else { return Ok(()) };
+            let all = Mask::MAX >> (MAX_GROUP_SAMPLES - block.header.labels.len());
+            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample as usize, at, into);
+            _ = block.decode(holds & all, wants & all, &mut vec![], read);
+            for at in bits(all) {
+                let passed = block.decoded(at).filter(|it| block.header.labels[at].matches(it));
+                prop_assert!(passed.is_none_or(|it| it == samples[at]));
+            }
+        }
+
+        #[test]
         fn any_link_of_a_chain_yields_the_rest(sizes in prop::collection::vec(0..40u64, 2..9), held in 0..9usize) {
             check_chain(&sizes, held % sizes.len());
         }
