@@ -91,7 +91,8 @@ class Site:
         # Only here does the guide ask for the operator's word: the silent machine may go on with a majority.
         evicts = self.settings["is_elastic"] or self.settings["masters"] > 1
         is_minority = 2 * len(set(earlier) & set(self.hosts)) < len(earlier)
-        self.replaces = bool(without) and evicts and is_minority and not self.settings["etcd"]
+        has_a_master = bool(without) and any(argv[1:2] == ["master"] for argv in processes(without).values())
+        self.replaces = has_a_master and evicts and is_minority and not self.settings["etcd"]
         self.head = self.hosts[self.settings["is_elastic"] and self.settings["masters"] > 1]
         self.launches += 1
         self.ranks = self.rng.choice([1, 1, 2])

@@ -56,10 +56,12 @@ class Counts(torch.nn.Module):
     def __init__(self):
         super().__init__()
         self.weights = torch.nn.Parameter(torch.zeros(len(PLACES) + 1))
-        self.validated = []
+        self.validated, self.since_step = [], 0
 
     def forward(self, places):
-        if not torch.is_grad_enabled():
+        if torch.is_grad_enabled():
+            self.since_step += len(places)
+        else:
             self.validated += places.tolist()
         time.sleep(0.5 * len(places) * dist.get_world_size() / len(PLACES))
         return {"loss": self.weights[places].sum()}
@@ -85,7 +87,7 @@ class Counts(torch.nn.Module):
 
 
 class Counter(torch.optim.Optimizer):
-    """Frameworks scale and clip a gradient as a whole, so its least entry stands for one sample."""
+    """Frameworks scale and clip a gradient as a whole, so it is scaled back to the samples that went in."""
 
     def __init__(self, model, dataset):
         super().__init__(model.parameters(), {"lr": 1.0})
@@ -94,7 +96,8 @@ class Counter(torch.optim.Optimizer):
     def step(self, closure=None):
         loss = closure and closure()
         before, gradient = self.model.name(), self.model.weights.grad
-        counts = (gradient / gradient[gradient > 0].min()).round()
+        dist.all_reduce(samples := torch.tensor(self.model.since_step))
+        counts, self.model.since_step = (gradient * samples / gradient.sum()).round(), 0
         self.model.weights.data += counts
         if dist.get_rank() == 0:
             epoch, ranks = self.dataset.part.epoch, dist.get_world_size()

@@ -93,6 +93,11 @@ impl MasterLink {
         self.session.as_ref().is_some_and(|session| session.is_welcomed)
     }
 
+    /// Until a worker has caught up, its master may have taken old heartbeats for a quorum, and its disk be too old to tell.
+    pub fn may_be_superseded(&self) -> bool {
+        self.voter.knows_other_masters && !self.voter.is_caught_up
+    }
+
     pub fn term(&self) -> Term {
         self.term
     }

@@ -41,6 +41,8 @@ pub struct EpochState {
     pub goal: Option<Goal>,
     /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
     is_directed: bool,
+    /// That master may be as far out of date, so its word does not count yet.
+    pub may_be_misled: bool,
     /// What the cache is, or is about to be, planned for.
     target: Option<Target>,
     phase: Phase,
@@ -106,6 +108,7 @@ impl EpochState {
             earlier_release: None,
             goal: None,
             is_directed: false,
+            may_be_misled: false,
             target: None,
             phase: Phase::InEffect,
             has_new_release: false,
@@ -206,7 +209,7 @@ impl EpochState {
     }
 
     pub fn is_directed(&self) -> bool {
-        self.is_directed
+        self.is_directed && !self.may_be_misled
     }
 
     /// For a file that is longer than `--disk` while no master speaks. A wrong guess at what to keep costs only fetches.
@@ -294,9 +297,11 @@ impl EpochState {
         self.shortfall.as_ref()
     }
 
-    /// Nothing has happened to the job yet, so a shortfall is a mistake in how it was started.
+    /// Nothing has happened to the job yet, so a shortfall is a mistake in how it was started. Not if that was
+    /// worked out for a change which has been undone.
     pub fn is_at_the_start(&self) -> bool {
-        self.job.release.is_none() && self.job.roster.version == 1
+        let is_planned_for = self.target.as_ref().is_some_and(|it| it.members == self.job.roster.members);
+        self.job.release.is_none() && self.job.roster.version == 1 && is_planned_for && self.is_in_effect()
     }
 
     /// What uncoded delivery would have sent us.

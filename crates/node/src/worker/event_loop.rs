@@ -132,6 +132,9 @@ impl Worker {
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
+        if let Some(state) = &mut self.state {
+            state.may_be_misled = self.master.may_be_superseded();
+        }
     }
 
     fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {

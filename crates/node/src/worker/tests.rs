@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
-use reshuffle_plan::{JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
@@ -69,8 +69,16 @@ fn disk_with_the_corpus() -> MemoryDisk {
 
 impl Stage {
     fn start(disk: &MemoryDisk, is_stuck: fn(&Task) -> bool) -> Result<Self, OpenError> {
+        Self::start_with(disk, is_stuck, |_| {})
+    }
+
+    fn start_with(
+        disk: &MemoryDisk,
+        is_stuck: fn(&Task) -> bool,
+        adjust: impl FnOnce(&mut WorkerConfig),
+    ) -> Result<Self, OpenError> {
         let (data, lease) = Default::default();
-        let config = WorkerConfig {
+        let mut config = WorkerConfig {
             launch: None,
             identity: Identity { name: "w0".into(), incarnation: 1 },
             masters: vec!["m0".into()],
@@ -81,6 +89,7 @@ impl Stage {
             trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(|_| true) },
             age_of: |_| Time::ZERO,
         };
+        adjust(&mut config);
         let pool = Pool::default();
         let worker = Worker::new(config, disk, Box::new(pool.clone()))?;
         let mut stage =
@@ -238,6 +247,38 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     stage.is_stuck = |_| false;
     stage.wait(200);
     assert!(stage.last_report().progress.unwrap().ready.is_some());
+}
+
+/// The first master has woken from a pause, and takes old heartbeats for a quorum.
+#[test]
+fn a_worker_that_lists_several_masters_serves_nothing_before_it_has_caught_up() {
+    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
+    let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(7);
+    assert_eq!(stage.first_answer(TRAINER), None);
+    stage.order(Order::CaughtUp);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.epoch == 7));
+}
+
+#[test]
+fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_large() {
+    for goal in [None, to_epoch_8().map(|goal| Goal { stream: Stream::Fill, ..goal })] {
+        let hold_one = |config: &mut WorkerConfig| config.disk = DiskLimit::Bytes(1);
+        let mut stage = Stage::start_with(&MemoryDisk::new(), |_| false, hold_one).unwrap();
+        stage.welcome();
+        let first = Roster::first(Membership::numbered(4).unwrap());
+        let shrunk = Roster { version: 2, members: Membership::numbered(1).unwrap(), ..first.clone() };
+        let fill = to_epoch_8().map(|goal| Goal { id: 2, stream: Stream::Fill, ..goal });
+        for (roster, goal) in [(shrunk, fill), (first, goal)] {
+            let directive =
+                Directive { roster: Some(roster), release: None, goal, checkpoint: None, seal: None };
+            stage.order(Order::Direct(Box::new(directive)));
+        }
+        assert!(stage.reports().iter().any(|report| report.is_blocked));
+        assert!(!stage.out.actions.iter().any(|action| matches!(action, Action::Exit(_))));
+    }
 }
 
 #[test]
