@@ -5,10 +5,10 @@
 
 **Cause.** A file is read in pieces, each of which opens it anew and compares only its size. The hashes, and the staged copy, were made of whatever came. Reads of objects were already pinned to their ETag.
 
-**Fix.** After a file has been read, its source says whether it is still the version that was listed. If it is not, or the source cannot tell, the file is read again, and refused unless both passes
+**Fix.** After each read, the source says whether the file that it had open is the version that was listed. One look at the end would miss a link that was turned away and back. If it is not, or the source cannot tell, the file is read again, and refused unless both passes
 give the same samples. To refuse on the times alone would refuse a `chmod`, a new hard link, and file systems that make their times up.
 Such a file is noted with no version, so the next start hashes it again, even if a link has been turned back to the file that was listed.
 
-**Cost.** A `stat` for each local file, and a second pass over those that were touched, or lie on a server that gives no version.
+**Cost.** An `fstat` for each local read, and a second pass over those that were touched, or lie on a server that gives no version.
 
-**Tests.** `a_file_that_is_replaced_while_it_is_indexed_…`, `a_file_that_is_only_copied_…` and `a_link_that_led_elsewhere_…` in folders.rs; `test_a_web_file_with_no_version_that_changes_…` in test_stores.py.
+**Tests.** `a_file_that_is_replaced_while_it_is_indexed_…`, `a_file_that_is_only_copied_…`, `a_link_that_is_turned_away_…` and `a_link_that_led_elsewhere_…` in folders.rs; `test_a_web_file_with_no_version_that_changes_…` in test_stores.py.

@@ -37,18 +37,26 @@ one that had not, if it was the first to reach a restarted worker. And an old di
 
 Now each process that was handed a slice notes which, and whether it has asked for another since (`client/src/holdings.rs`). When the worker's socket is made anew it says so, before any request, and from a thread,
 since it may be busy while its loader processes read. The worker believes the latest release that any of them names (`trainers/holdings.rs`), and plans and fetches that slice like any other.
-No timer is involved: while it cannot tell, a read of an earlier slice waits, and so does a rank that has left its slice while another is unheard.
+While it cannot tell, a read of an earlier slice waits, and so does a rank that has left its slice while another is unheard.
 A read also waits if its trainer has a later release than the master knows of, as when a wiped worker first meets a master that has been superseded.
 
 The record no longer names a slice, and no hand-over waits for that. It keeps one number, the oldest release that trainers may still have. An old copy of that is only less exact, and never wrong. It spares most
 restarts the wait, and keeps a notebook that once looked at a slice from bringing it back. The trainers' word also tells a restarted worker how many ranks have the slice.
 
-**Cost.** One thread in a process that keeps a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
+The first form of this had five faults.
+- It kept only the word with the highest serial, so a notebook left from another job, or from an earlier run of this one, silenced the trainers. Each word is now kept, and counts only if it fits this job's history.
+- Such a notebook's read waited for a master that was as far on. It now expires once the worker hands out a slice.
+- A rank left from earlier trainers, which had asked for another epoch, kept a new trainer with one rank waiting for good.
+- A process that dropped its `Slice` fell silent, while its loader processes still read. It now speaks for as long as it lives.
+- A rank that had restarted too could come before another's word, and take the slice from it. If no word has come, it now waits until all ranks ask, or for the worker's first second.
+  A rank that is paused for longer than that gets `SliceExpired`, as the worker cannot tell it from none.
+
+**Cost.** One thread in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
 
 **A look between a trainer's polls** cannot be told from a restart, so it gets the slice, which may have to be fetched again. That is all: the next poll renews the request, and the look then expires.
 A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice.
 Nor can a restarted trainer be told from a look until the worker has seen its old connection close. If the release comes first, its request raises `SliceExpired`, and may be made again.
 The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank.
 
-**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and the three with `restart` in their names.
+**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and those after it, up to `after_a_wipe_a_new_rank_…`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another, or a new process serves an earlier slice that no trainer has claimed.

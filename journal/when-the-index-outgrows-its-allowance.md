@@ -59,15 +59,19 @@ Case: `disk/index_passes_its_allowance`. A slice always wins over bookkeeping. S
 **First try: fetch them anew.** Once the index was too long, the worker ignored discards, and emptied its disk when trainers left. That held the bound. But even with no spare the outgoing slice is side information,
 so such an epoch cost 1.8 times uncoded delivery in place of 0.65, and under `peers` senders sent it all. It was taken out.
 
-**What was built: [a repack](../crates/store/src/repack.rs).** It goes up the file, lifts up to 32 MiB of samples into memory, and writes them back end to end. That needs no free room and no link, but a crash loses the step's samples.
-So it runs only once trainers have left their slice, and before the worker says that it is ready. It begins when the index is within about 128 KiB and an epoch's cuts of its allowance, and only if the spare is under a sixteenth of the budget.
+**Second try: rewrite them in place.** That lifted up to 32 MiB of samples into memory, and wrote them back end to end. It needed no free room, but a kill, a power cut or a failed write lost the step's samples,
+which had been acknowledged. It was taken out too.
 
-**What it cost.** In such an epoch, trainers wait while the slice is rewritten, about once for each piece of the mean sample, with a sync for every 512 samples. With keys of 20 bytes that was one epoch in 16, and with keys of 60 every one.
+**What was built: [a repack](../crates/store/src/repack.rs)** by the moves of a shrink, which keep the old copy until the new one is durable. Those need free room, and even with no spare there is some in nearly every second epoch:
+the budget is the larger of two slices, and the outgoing one has gone. It runs once trainers have left their slice, if the index is within about 128 KiB and an epoch's cuts of its allowance, and the spare is under a sixteenth of the budget.
+A file that has given that room to the index first takes it back, or no repack would ever come.
+
+**What it cost.** In such an epoch, trainers wait while the slice is rewritten, about once for each piece of the mean sample, with a sync for every few hundred samples or fewer. With keys of 20 bytes that was one epoch in 16, and with keys of 60 every second.
 The link bytes are as before.
 
-**Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, and `a_disk_with_no_spare_stays_within_its_budget_and_allowance`.
+**Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, `a_disk_with_no_spare_stays_within_its_budget_and_allowance`, and `crates/store/tests/repack.rs`.
 
 ## What is left
 
-A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by 255 kB for 60,000 samples.
-`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. Only shorter records, or an empty disk in every epoch, would cure that. And a repack moves no sample of over 4 MiB.
+A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by about 0.3 MB for 60,000 samples.
+`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. Only shorter records, or an empty disk in every epoch, would cure that. And a repack waits for an epoch with room, and moves no sample larger than that room.

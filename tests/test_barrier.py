@@ -1,12 +1,14 @@
 """When an epoch is released, and under which membership. test_client.py has the rules for local ranks."""
 
 import contextlib
+import gc
 import pickle
 import shutil
 import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -143,6 +145,17 @@ def test_a_wiped_worker_serves_other_processes_just_the_slice_that_their_trainer
     assert_whole(cluster.epoch(1), corpus)
     wipe(cluster, "w0")
     assert read_elsewhere(pickle.dumps(part)) is None
+
+
+def test_a_trainer_speaks_for_its_slice_though_it_keeps_no_copy(up, corpus, disks):
+    cluster = up(3, environment=disks.environment)
+    part = go_back_during_a_release(cluster, disks, ["w0"])["w0"]
+    pickled, keys = pickle.dumps(part), list(part.keys)
+    del part
+    gc.collect()
+    time.sleep(0.3)
+    wipe(cluster, "w0")
+    assert read_elsewhere(pickled) == [corpus[key] for key in keys]
 
 
 def test_a_wipe_takes_no_slice_from_a_rank_that_has_yet_to_finish_it(up, corpus, disks):

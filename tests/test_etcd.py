@@ -330,6 +330,7 @@ def test_a_full_etcd_pauses_the_job_and_fills_no_log(up, members, corpus):
     with pytest.raises(Timeout):
         in_parallel(lambda name: cluster.connect(name).epoch(1, timeout=3), cluster.workers)
     wait_until(lambda: "space exceeded" in log_of(cluster, "m0").partition("waiting for")[2], "it says why")
+    assert "etcd" in cluster.command("status").partition("no master is running")[2]
     etcd.ctl("compact", etcd.revision(), "--physical")
     etcd.ctl("defrag", "--cluster")
     etcd.ctl("alarm", "disarm")

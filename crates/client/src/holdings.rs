@@ -1,15 +1,15 @@
 //! What this process was last handed by each worker. One that restarts may have lost its disk, or have an old one,
 //! so only its trainers can tell it which slice they have.
 //!
-//! A trainer may be busy for long, while its loader processes read. So a thread watches for restarts, for as long
-//! as the process keeps any slice that it was handed. A forked child has been handed nothing.
+//! A trainer may be busy for long, and have dropped its own copy of the slice, while its loader processes read. So a
+//! thread watches for restarts from the first slice on. A forked child has been handed nothing.
 
 use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Mutex, MutexGuard, PoisonError},
     thread,
     time::Duration,
 };
@@ -29,12 +29,8 @@ pub(crate) fn incarnation(socket: &Path) -> Incarnation {
     fs::metadata(socket).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
 }
 
-/// While a slice has one of these, its worker is told of restarts. All slices from one worker share it.
-pub(crate) type Hold = Arc<()>;
-
 struct Note {
     socket: PathBuf,
-    hold: Weak<()>,
     /// One for each rank that this process has asked as.
     holdings: Vec<Holding>,
     told: Incarnation,
@@ -76,18 +72,16 @@ pub(crate) fn note_request(socket: &Path, rank: LocalRank, portion: &Portion, me
 }
 
 /// The rank has been handed this, by that process of the worker or a later one.
-pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: Incarnation) -> Hold {
+pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: Incarnation) {
     let mut all = notes();
     let earlier = all.notes.extract_if(.., |it| it.socket == socket).next();
-    let hold = earlier.as_ref().and_then(|it| it.hold.upgrade()).unwrap_or_default();
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
     let mut holdings = earlier.map(|it| it.holdings).unwrap_or_default();
     holdings.retain(|it| it.rank != rank && it.lease == header.lease);
     holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
-    all.notes.push(Note { socket: socket.into(), hold: Arc::downgrade(&hold), holdings, told });
+    all.notes.push(Note { socket: socket.into(), holdings, told });
     all.is_watched =
         all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
-    hold
 }
 
 /// What to say first on a connection that has just been made: nothing, unless the worker has restarted.
@@ -101,14 +95,7 @@ pub(crate) fn news_for(socket: &Path) -> Vec<Request> {
 fn watch() {
     loop {
         thread::sleep(LOOK_EVERY);
-        let mut all = notes();
-        all.notes.retain(|it| it.hold.strong_count() > 0);
-        if all.notes.is_empty() {
-            all.is_watched = false;
-            return;
-        }
-        let sockets = Vec::from_iter(all.notes.iter().map(|it| (it.socket.clone(), it.told)));
-        drop(all);
+        let sockets = Vec::from_iter(notes().notes.iter().map(|it| (it.socket.clone(), it.told)));
         for (socket, told) in sockets {
             let now = incarnation(&socket);
             let greet = || Exchange::new(&socket, String::new(), Some(LOOK_EVERY), &mut keep_waiting).greet();

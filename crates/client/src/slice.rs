@@ -10,16 +10,13 @@ use std::{
 
 use once_cell::race::OnceBox;
 use reshuffle_plan::{Epoch, JobId, Membership};
-use reshuffle_wire::local::{
-    Entry, Lease, LocalRank, Request, Response, RestHeader, SliceHeader, ValidationRequest,
-};
+use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
 
 use crate::{
     error::ClientError,
     exchange::{Answer, Exchange},
     files::OpenFiles,
     fork::between_forks,
-    holdings::{self, Hold, Incarnation},
     wait::{OnWait, keep_waiting},
 };
 
@@ -41,12 +38,10 @@ const POSITIONS_PER_DISCARD: usize = 16_384;
 #[derive(Debug)]
 pub struct Slice {
     socket: PathBuf,
-    header: SliceHeader,
+    pub(crate) header: SliceHeader,
     /// Each is set once its sample has arrived. That takes no lock, which a fork could inherit held.
     entries: Vec<OnceBox<Entry>>,
     files: OpenFiles,
-    /// Present if this process asked for the epoch.
-    _hold: Option<Hold>,
 }
 
 impl Slice {
@@ -71,11 +66,7 @@ impl Slice {
         let cell =
             |entry: Option<Entry>| entry.map_or_else(OnceBox::new, |it| OnceBox::with_value(Box::new(it)));
         let entries = entries.into_iter().map(cell).collect();
-        Ok(Self { socket: socket.into(), header, entries, files: OpenFiles::default(), _hold: None })
-    }
-
-    pub(crate) fn handed_to(self, rank: LocalRank, by: Incarnation) -> Self {
-        Self { _hold: Some(holdings::note_slice(&self.socket, rank, &self.header, by)), ..self }
+        Ok(Self { socket: socket.into(), header, entries, files: OpenFiles::default() })
     }
 
     pub fn len(&self) -> usize {

@@ -110,6 +110,6 @@ impl Worker {
             exchange,
             &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start },
         )
-        .map(|slice| slice.handed_to(rank, asked))
+        .inspect(|slice| holdings::note_slice(&self.socket, rank, &slice.header, asked))
     }
 }

@@ -135,7 +135,7 @@ impl Corpus for FileCorpus {
         check_range(label.sample, range.end - range.start, offset, into.len())?;
         match self.files.staged_file(&file.path) {
             Some(staged) => self.read_staged(staged, range.start + offset, into),
-            None => self.source.read_at(&file, range.start + offset, into),
+            None => self.source.read_at(&file, range.start + offset, into).map(drop),
         }
     }
 

@@ -16,9 +16,9 @@ use crate::{
 };
 
 /// What one step copies. After a crash, opening the store may have to hash this much.
-const STEP_DATA_BYTES: u64 = 64 << 20;
+pub(crate) const STEP_DATA_BYTES: u64 = 64 << 20;
 /// How much of the index may hold second records at once.
-const STEP_INDEX_BYTES: u64 = 64 << 10;
+pub(crate) const STEP_INDEX_BYTES: u64 = 64 << 10;
 /// Holes that the index may keep, as a share of its records and a constant. They are its working room.
 const INDEX_SLACK_DIVISOR: u64 = 32;
 const INDEX_SLACK_BYTES: u64 = 64 << 10;
@@ -86,7 +86,6 @@ impl Store {
         (self.is_writing, self.is_syncing) = (true, true);
         Some(ShrinkTask {
             moves,
-            rewrites: Vec::new(),
             to_erase: mem::take(&mut self.index.to_erase),
             data_bytes,
             index_bytes,
@@ -98,7 +97,7 @@ impl Store {
     pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<SampleId>, DiskError> {
         assert!(mem::take(&mut self.is_writing) & mem::take(&mut self.is_syncing), "no shrink was begun");
         let Shrunk {
-            task: ShrinkTask { moves, rewrites, to_erase, data_bytes, index_bytes, .. },
+            task: ShrinkTask { moves, to_erase, data_bytes, index_bytes, .. },
             outcome,
             index_file_bytes,
         } = shrunk;
@@ -112,10 +111,7 @@ impl Store {
             self.index.trim(index_file_bytes);
             return Err(self.drop_copies_from(first_unsynced, source));
         }
-        let spoilt = rewrites.iter().filter(|it| it.is_damaged && self.held.has(&it.new));
-        let mut damaged = Vec::from_iter(spoilt.map(|it| it.new.sample));
-        self.remove_all(&damaged);
-        damaged.extend(moves.into_iter().filter_map(|done| self.finish_move(done, data_bytes)));
+        let damaged = moves.into_iter().filter_map(|done| self.finish_move(done, data_bytes)).collect();
         self.space.trim(data_bytes);
         self.index.trim(index_bytes);
         Ok(damaged)

@@ -104,20 +104,12 @@ impl Space {
         extents
     }
 
-    /// Takes the first `len` free bytes from `start` on. There must be so many.
-    pub fn take_lowest_from(&mut self, start: u64, mut len: u64) -> Extents {
-        let mut extents = Extents::new();
-        let first = self.len_by_offset.range(..=start).next_back().map_or(start, |(&offset, _)| offset);
-        for (&offset, &hole_len) in self.len_by_offset.range(first..) {
-            let piece = (offset + hole_len).saturating_sub(offset.max(start)).min(len);
-            extents.extend((piece > 0).then_some((offset.max(start), piece)));
-            len -= piece;
-            if len == 0 {
-                break;
-            }
-        }
-        assert!(len == 0 && self.claim_all(&extents), "the holes add up to at least `len`");
-        extents
+    /// Takes the hole that ends at `end`. The range is empty if none does.
+    pub fn take_hole_before(&mut self, end: u64) -> Range<u64> {
+        let last = self.len_by_offset.range(..end).next_back().filter(|&(offset, len)| offset + len == end);
+        let Some((&offset, &len)) = last else { return end..end };
+        self.remove_hole(offset, len);
+        offset..end
     }
 
     /// Takes exactly these bytes, if all of them are free.

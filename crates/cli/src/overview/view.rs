@@ -72,7 +72,10 @@ impl<'a> View<'a> {
         }
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
-            lines.push("no master is running; this is the record that the last one left".into());
+            lines.push(
+                "no master is running, or none can answer, as while etcd is down; this is the last record"
+                    .into(),
+            );
             return lines;
         };
         if let Some(epoch) = next.epoch {

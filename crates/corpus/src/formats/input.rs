@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufRead, BufReader, Read},
     ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use super::error::FormatError;
@@ -26,9 +27,15 @@ pub struct Input<'a> {
     pub file: &'a File,
     /// Is told of all bytes that are read from the storage.
     pub meter: &'a ProgressMeter<'a>,
+    /// Is set by a read that may have been of another version than was listed.
+    pub is_in_question: Option<&'a AtomicBool>,
 }
 
 impl<'a> Input<'a> {
+    pub fn new(source: &'a dyn Source, file: &'a File, meter: &'a ProgressMeter<'a>) -> Self {
+        Self { source, file, meter, is_in_question: None }
+    }
+
     pub fn size(self) -> u64 {
         self.file.stamp.bytes
     }
@@ -94,7 +101,11 @@ impl<'a> Input<'a> {
     }
 
     fn read_into(self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        self.source.read_at(self.file, offset, into)?;
+        if !self.source.read_at(self.file, offset, into)?
+            && let Some(is_in_question) = self.is_in_question
+        {
+            is_in_question.store(true, Relaxed);
+        }
         self.meter.add(0, into.len() as u64);
         Ok(())
     }

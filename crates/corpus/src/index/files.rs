@@ -88,8 +88,7 @@ pub fn index(
     let schema = SchemaCheck { source, first: OnceLock::new() };
     indexed.iter().try_for_each(|file| schema.check(file))?;
     let read = |file: File| {
-        let indexed =
-            IndexedFile::read(Input { source, file: &file, meter }, context(&file), staging.as_ref())?;
+        let indexed = IndexedFile::read(Input::new(source, &file, meter), context(&file), staging.as_ref())?;
         checkpoint.record(&indexed)?;
         schema.check(&indexed)?;
         meter.add(1, 0);

@@ -1,5 +1,7 @@
 //! What indexing learns of one file, by reading it or from an earlier manifest.
 
+use std::sync::atomic::AtomicBool;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +35,14 @@ impl IndexedFile {
     /// A file that is replaced meanwhile would give a mixture of its versions. But new times may also mean a mere
     /// `chmod`, or a file system that makes them up, so a second pass decides.
     pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
-        let (Input { source, file, .. }, mut indexed) = (input, Self::read_once(input, context, staging)?);
-        if !source.is_as_listed(file) {
-            let uncounted = Input { source, file, meter: &ProgressMeter::new(&|_| ()) };
-            if Self::read_once(uncounted, context, None)?.samples != indexed.samples {
+        let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
+        let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
+        let mut indexed = Self::read_once(watched, context, staging)?;
+        if is_in_question.into_inner() {
+            let uncounted = ProgressMeter::new(&|_| ());
+            if Self::read_once(Input::new(source, file, &uncounted), context, None)?.samples
+                != indexed.samples
+            {
                 return Err(source.changed(&file.path, Change::Modified));
             }
             // The version that was listed may come back, as behind a link, and these need not be its samples.

@@ -153,7 +153,7 @@ impl Records<'_> {
     }
 
     fn read<T: DeserializeOwned>(&self, file: &File) -> Result<T, CorpusError> {
-        let input = Input { source: self.source, file, meter: self.meter };
+        let input = Input::new(self.source, file, self.meter);
         let name = || self.source.name(&file.path);
         let json = input.read(0..input.size()).map_err(|error| error.about(name(), FileKind::Whole))?;
         serde_json::from_slice(&json).map_err(|cause| {

@@ -162,7 +162,7 @@ impl Source for Folder {
     }
 
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.
-    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
         if self.only.as_ref().is_some_and(|only| *only != file.path) {
             return Err(self.changed(&file.path, Change::Removed));
         }
@@ -179,12 +179,10 @@ impl Source for Folder {
         } else if metadata.len() < file.stamp.bytes {
             Err(self.changed(&file.path, Change::Truncated))
         } else {
-            opened.read_exact_at(into, offset).map_err(failed)
+            opened.read_exact_at(into, offset).map_err(failed)?;
+            // Afterwards, since a write in place may come at any time.
+            Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
         }
-    }
-
-    fn is_as_listed(&self, file: &File) -> bool {
-        fs::metadata(self.full_path(&file.path)).is_ok_and(|metadata| stamp(&metadata) == file.stamp)
     }
 
     fn name(&self, path: &[u8]) -> String {

@@ -48,11 +48,9 @@ pub trait Source: Send + Sync {
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
 
-    /// Fills all of `into`, or says how the file has changed.
-    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
-
-    /// Whether all reads of the file so far are known to have been of the version that was listed.
-    fn is_as_listed(&self, file: &File) -> bool;
+    /// Fills all of `into`, or says how the file has changed. Returns whether the bytes are known to be of the
+    /// version that was listed.
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError>;
 
     /// The file's full path or URL, for a message.
     fn name(&self, path: &[u8]) -> String;

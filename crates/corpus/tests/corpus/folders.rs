@@ -149,6 +149,35 @@ fn a_link_that_led_elsewhere_only_while_it_was_indexed_is_noticed() {
 }
 
 #[test]
+fn a_link_that_is_turned_away_and_back_while_its_file_is_read_gives_no_mixture() {
+    in_folder(|corpus| {
+        let link_to = |name: &str| {
+            _ = fs::remove_file(corpus.root.join("a"));
+            symlink(corpus.scratch.join(name), corpus.root.join("a")).unwrap();
+        };
+        for (name, seed) in [("old", 0), ("new", 1)] {
+            fs::write(corpus.scratch.join(name), noise(seed, 1_400_000)).unwrap();
+        }
+        fs::File::open(corpus.scratch.join("old")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        link_to("old");
+        let away = Once::new();
+        let turn = |progress: IndexProgress| {
+            if progress.stage == IndexStage::Hashing {
+                if away.is_completed() {
+                    link_to("old");
+                } else if progress.bytes > 0 {
+                    away.call_once(|| link_to("new"));
+                }
+                // The next report is then due at the next read.
+                thread::sleep(Duration::from_millis(110));
+            }
+        };
+        let indexed = index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &turn);
+        assert_refused(indexed, &[&corpus.name("a"), "changed"]);
+    });
+}
+
+#[test]
 fn bad_places_are_refused_and_nothing_is_overwritten() {
     in_folder(|corpus| {
         corpus.put("file", "x");

@@ -504,7 +504,7 @@ impl EpochState {
     }
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
-    fn lease_on(&self, release: &Release) -> Option<Lease> {
+    pub fn lease_on(&self, release: &Release) -> Option<Lease> {
         let named = (self.job.spec.id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
         release.members.contains(&self.name).then(|| XxHash3_64::oneshot(&named).max(NO_LEASE + 1))

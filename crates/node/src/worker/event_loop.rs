@@ -47,7 +47,7 @@ pub struct Worker {
     /// Known from the worker's record, or else from a master's welcome.
     spec: Option<JobSpec>,
     /// Known from the worker's record, or else from a master's first directive.
-    state: Option<EpochState>,
+    pub(super) state: Option<EpochState>,
     storage: Storage,
     /// See [`WAIT_TO_SHRINK`].
     stops_waiting_at: Option<Time>,

@@ -7,7 +7,7 @@ use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
     control::{
-        Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, RoleInfo, Roster, ToMaster,
+        Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, Release, RoleInfo, Roster, ToMaster,
         WorkerReport,
     },
     local::{Holding, LocalRank, Refusal, Request, Response},
@@ -609,12 +609,82 @@ fn after_a_restart_a_rank_that_has_left_its_slice_waits_until_the_others_are_hea
     let [fast, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
     let mut stage = Stage::in_epoch_8(&disk);
     stage.say(TRAINER, &Request::Holding(Holding { rank: fast, has_left: true, ..holding.clone() }));
-    let (checkpoint, members, made_at, early_start) = Default::default();
-    stage.say(TRAINER, &Request::Epoch { epoch: 8, checkpoint, members, rank: fast, made_at, early_start });
+    stage.ask_as(TRAINER, fast, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
     stage.say(LinkId(1001), &Request::Holding(Holding { rank: slow, ..holding.clone() }));
     stage.say(LinkId(1001), &Request::Reopen { lease: holding.lease });
     assert_eq!(stage.first_answer(TRAINER), None);
     assert!(matches!(stage.first_answer(LinkId(1001)), Some(Response::Slice(_))));
+}
+
+impl Stage {
+    fn ask_as(&mut self, link: LinkId, rank: LocalRank, epoch: u64) {
+        let (checkpoint, members, made_at, early_start) = Default::default();
+        self.say(link, &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start });
+    }
+
+    /// What a process says that was handed this release by an earlier run of the same job.
+    fn of_an_earlier_run(&self, holding: &Holding, serial: u64) -> Holding {
+        let release = Release { serial, epoch: 50, ..holding.release.clone() };
+        let lease = self.worker.state.as_ref().unwrap().lease_on(&release).unwrap();
+        Holding { lease, release, ..holding.clone() }
+    }
+}
+
+#[test]
+fn a_process_left_from_another_job_or_run_does_not_speak_for_the_trainers() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let (stage, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [later, as_late] = [50, 2].map(|serial| stage.of_an_earlier_run(&holding, serial));
+    for stale in [Holding { lease: 7, ..later.clone() }, later, as_late] {
+        for order in [[&stale, &holding], [&holding, &stale]] {
+            let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+            order.into_iter().for_each(|it| stage.say(NOTEBOOK, &Request::Holding(it.clone())));
+            stage.say(TRAINER, &Request::Reopen { lease: holding.lease });
+            assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slice_of_an_earlier_run_expires_once_trainers_have_one_of_this() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let (stage, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let stale = stage.of_an_earlier_run(&holding, 50);
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    stage.say(NOTEBOOK, &Request::Holding(stale.clone()));
+    stage.say(NOTEBOOK, &Request::Reopen { lease: stale.lease });
+    stage.ask_for(8);
+    stage.wait(200);
+    assert_eq!(stage.first_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_rank_left_from_earlier_trainers_holds_up_no_new_ones() {
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    let rank = LocalRank { index: 0, of: 2 };
+    stage.say(LinkId(999), &Request::Holding(Holding { rank, has_left: true, ..holding }));
+    stage.ask_for(8);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))));
+}
+
+#[test]
+fn after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak() {
+    const SLOW: LinkId = LinkId(1001);
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    for has_another in [true, false] {
+        let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+        stage.ask_as(TRAINER, new, 8);
+        if has_another {
+            stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+            stage.say(SLOW, &Request::Reopen { lease: holding.lease });
+        }
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        let has_slice = |link| matches!(stage.first_answer(link), Some(Response::Slice(_)));
+        assert_eq!((has_slice(SLOW), has_slice(TRAINER)), (has_another, !has_another));
+    }
 }
 
 #[test]

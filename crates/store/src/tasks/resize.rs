@@ -63,8 +63,6 @@ impl GrowTask {
 #[derive(Debug)]
 pub struct ShrinkTask {
     pub(crate) moves: Vec<Move>,
-    /// Moves of whole samples into each other's room, by way of memory. The store holds only the new copies.
-    pub(crate) rewrites: Vec<Move>,
     pub(crate) to_erase: Vec<Slot>,
     /// Neither file is left longer than this. Nothing that is held lies beyond.
     pub(crate) data_bytes: u64,
@@ -126,22 +124,6 @@ impl ShrinkTask {
             let moved =
                 |record| (new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record });
             records.extend(record.map(moved));
-        }
-        let mut lifted = Vec::new();
-        for Move { old, new, sequence, is_damaged, .. } in &mut self.rewrites {
-            let mut bytes = vec![0; total_len(&old.extents) as usize];
-            let record = index.record_of(old).unwrap_or(None).filter(|record| {
-                data::read(disk, &old.extents, 0, &mut bytes).is_ok() && blake3::hash(&bytes) == record.hash
-            });
-            *is_damaged = record.is_none();
-            if let Some(record) = record {
-                records
-                    .push((new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record }));
-                lifted.push((&new.extents, bytes));
-            }
-        }
-        for (extents, bytes) in lifted {
-            data::write(disk, extents, 0, &bytes)?;
         }
         index_file::write(disk, &self.to_erase, &records)?;
         for (file, bytes) in [(File::Data, self.data_bytes), (File::Index, self.index_bytes)] {

@@ -369,13 +369,9 @@ impl Source for Objects {
         Ok(None)
     }
 
-    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        block_on(self.read(file, offset, into))
-    }
-
-    /// Each read has checked the version, if there is one.
-    fn is_as_listed(&self, file: &File) -> bool {
-        !file.stamp.version.is_empty()
+    /// The read checks the version, if there is one.
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
+        block_on(self.read(file, offset, into)).map(|()| !file.stamp.version.is_empty())
     }
 
     fn name(&self, path: &[u8]) -> String {

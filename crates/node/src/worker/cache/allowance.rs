@@ -48,7 +48,15 @@ pub fn needs_repack(contents: &Contents) -> bool {
     let Contents { store, plan, .. } = contents;
     plan.budget_bytes().saturating_sub(plan.slice_bytes()) < plan.budget_bytes() / LEAST_SPARE_DIVISOR
         && store.has_a_cut_in(SAMPLES_A_CUT)
+        && length_to_repack_in(contents) >= store.used_bytes() + store.least_room_to_repack()
         && index_excess_bytes(contents, Growth::OfAnEpoch) > BYTES_BEFORE_A_REPACK
+}
+
+/// A file that has given all its room to the index takes some back for a repack, within the budget.
+pub fn length_to_repack_in(contents: &Contents) -> u64 {
+    let Contents { store, plan, .. } = contents;
+    let roomy = plan.slice_bytes().saturating_add(4 * store.least_room_to_repack());
+    roomy.min(plan.budget_bytes()).max(store.capacity_bytes())
 }
 
 /// How much of the data file side information must leave free. A cut heals only when both its sides are free at

@@ -21,7 +21,7 @@ use reshuffle_store::{
 };
 
 use super::{
-    allowance::{Growth, headroom_bytes, index_excess_bytes, needs_repack},
+    allowance::{Growth, headroom_bytes, index_excess_bytes, length_to_repack_in, needs_repack},
     contents::Contents,
 };
 use crate::{Time, machine::ms};
@@ -55,8 +55,7 @@ pub struct Reservation {
     pub yields_room: bool,
 }
 
-/// A repack is not safe against a crash. So it comes after trainers have left their slice, and before the worker says
-/// that it is ready for the next.
+/// A repack moves every sample. So it comes after trainers have left their slice, and before they get the next.
 enum Repacking {
     NotNow,
     OnceComplete,
@@ -113,12 +112,15 @@ impl Reservation {
     }
 
     /// The coming slice is complete. Trainers may read the validation part at any time, so that stays.
-    pub fn repack_if_due(&mut self, contents: &Contents) {
-        if matches!(self.repacking, Repacking::OnceComplete) && self.awaits_repack(contents) {
-            tracing::info!("putting samples that are in many pieces together again");
-            let repack = contents.store.begin_repack(|sample| sample < contents.sizes.samples());
-            (self.repacking, self.phase) = (Repacking::UnderWay(repack), Phase::Shrinking);
+    /// The repack begins once the task has ended.
+    pub fn repack_if_due(&mut self, contents: &mut Contents) -> Option<GrowTask> {
+        if !matches!(self.repacking, Repacking::OnceComplete) || !self.awaits_repack(contents) {
+            return None;
         }
+        tracing::info!("putting samples that are in many pieces together again");
+        let repack = contents.store.begin_repack(|sample| sample < contents.sizes.samples());
+        self.repacking = Repacking::UnderWay(repack);
+        Some(contents.store.begin_grow(0, length_to_repack_in(contents), self.margin_bytes))
     }
 
     pub fn is_shrinking(&self) -> bool {
@@ -182,7 +184,10 @@ impl Reservation {
             contents.lose(&shed);
         }
         let is_too_long = capacity > self.length_to_shrink_to(contents);
-        self.phase = if is_too_long {
+        if capacity < contents.store.used_bytes() + contents.store.least_room_to_repack() {
+            self.end_repack();
+        }
+        self.phase = if is_too_long || matches!(self.repacking, Repacking::UnderWay(_)) {
             Phase::Shrinking
         } else {
             Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY }
@@ -194,9 +199,8 @@ impl Reservation {
     pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
         if let Repacking::UnderWay(repack) = &mut self.repacking
             && contents.plan.pinned_bytes() == 0
-            && let Some((step, dropped)) = contents.store.next_repack_step(repack)
+            && let Some(step) = contents.store.next_repack_step(repack)
         {
-            contents.lose(&dropped);
             return Some(step);
         }
         self.end_repack();

@@ -46,8 +46,7 @@ impl TrainerSessions {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
                     let may_open_again =
                         waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
-                    let is_to_come =
-                        self.holdings.as_ref().is_some_and(|it| it.lease == *lease && it.are_ahead(state));
+                    let is_to_come = self.holdings.ahead(*lease, state).is_some();
                     return refuse(Refusal::Expired)
                         .filter(|_| !may_open_again && !is_to_come && !state.is_unsure());
                 };
@@ -85,6 +84,7 @@ impl TrainerSessions {
         };
         if is_fit && let Request::Epoch { rank, .. } = waiter.request {
             self.barrier.holders.insert(rank.of);
+            self.holdings.forget_those_ahead(state);
         }
         is_fit.then(|| Answer::Slice(self.header(release, lease, slice.len(), state), slice.clone()))
     }

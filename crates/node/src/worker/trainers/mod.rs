@@ -58,8 +58,7 @@ pub struct TrainerSessions {
     files: TrainerFiles,
     age_of: fn(Duration) -> Duration,
     barrier: Barrier,
-    /// Until the worker knows as much itself.
-    holdings: Option<Holdings>,
+    holdings: Holdings,
     /// A rank may still read an earlier slice than the last release's, and has yet to say.
     awaits_a_rank: bool,
     lease_file: LeaseFile,
@@ -120,7 +119,7 @@ impl TrainerSessions {
             files,
             age_of,
             barrier: Barrier::default(),
-            holdings: None,
+            holdings: Holdings::default(),
             awaits_a_rank: false,
             listing: Listing::default(),
             whole_slice: SharedLookup::default(),
@@ -162,7 +161,7 @@ impl TrainerSessions {
     }
 
     pub fn note_holding(&mut self, holding: Holding) {
-        self.holdings = Some(Holdings::add(self.holdings.take(), holding));
+        self.holdings.add(holding);
     }
 
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
@@ -312,7 +311,8 @@ impl TrainerSessions {
     pub fn obstacle(&self, state: &EpochState) -> Option<String> {
         let (name, roster) = (&self.name, &state.job.roster.members);
         let Some(first) = self.barrier.first_ask() else {
-            if let Some(Holdings { release, .. }) = self.holdings.as_ref().filter(|it| it.are_ahead(state)) {
+            let mut leases = self.waiters.values().filter_map(|waiter| lease_in(&waiter.request));
+            if let Some(release) = leases.find_map(|lease| self.holdings.ahead(lease, state)) {
                 return Some(format!(
                     "a master that has released {}; if the job has gone back, restart the trainers",
                     release.portion()
@@ -361,7 +361,9 @@ impl TrainerSessions {
     /// Returns whether trainers have turned to another slice, which takes a new plan.
     pub fn update_barrier(&mut self, now: Time, state: &mut EpochState) -> bool {
         let lease_was = state.leased().map(|(_, lease)| lease);
-        self.hear_holdings(state);
+        let rank = |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
+        let asking = Vec::from_iter(self.waiters.values().filter_map(rank));
+        self.awaits_a_rank = self.holdings.tell(now, &asking, state);
         self.settle_asks(now, state);
         self.note_readers(now, state);
         if self.barrier.all_have_asked() {
@@ -380,25 +382,8 @@ impl TrainerSessions {
                 waiter.phase = LookupPhase::New;
             }
         }
-        let is_settled =
-            |it: &mut Holdings| state.knows_its_readers() && it.release.serial <= state.job.serial();
-        if let Some(holdings) =
-            self.holdings.take_if(is_settled).filter(|it| Some(it.lease) == self.known_lease)
-        {
-            self.barrier.holders.extend(holdings.holders);
-        }
+        self.barrier.holders.extend(self.holdings.settle(state));
         self.known_lease != lease_was
-    }
-
-    fn hear_holdings(&mut self, state: &mut EpochState) {
-        self.awaits_a_rank = self.holdings.as_ref().is_some_and(|holdings| {
-            holdings.tell(state);
-            let rank =
-                |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
-            state.is_unsure()
-                && holdings.release.serial == state.oldest_serial()
-                && holdings.lacks_a_rank(&Vec::from_iter(self.waiters.values().filter_map(rank)))
-        });
     }
 
     fn note_readers(&mut self, now: Time, state: &mut EpochState) {

@@ -1,0 +1,80 @@
+//! A repack heals cuts, and costs no sample wherever it stops.
+
+mod common;
+
+use common::{ids, open, put};
+use reshuffle_store::{BlockingStore, File, MemoryDisk};
+
+const SAMPLES: u32 = 150;
+const BYTES: u64 = 60_000;
+
+/// Each sample has taken the room of others, over and over. A tenth of the file is free.
+fn cut_up() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let mut store = open(&disk);
+    store.grow_to(BYTES).unwrap();
+    for id in 0..10 * SAMPLES {
+        let size = 1 + u64::from(id).pow(2) * 7919 % 701;
+        while store.used_bytes() + size > BYTES
+            || (id + 1 == 10 * SAMPLES && store.used_bytes() > BYTES * 9 / 10)
+        {
+            let held = ids(&store);
+            store.remove(held[id as usize * 31 % held.len()]);
+        }
+        put(&mut store, id, size as usize);
+    }
+    store.sync().unwrap();
+    assert!(store.mean_extents() >= 3);
+    disk
+}
+
+/// Returns whether the pass came to its end.
+fn repack(store: &mut BlockingStore) -> bool {
+    let mut pass = store.begin_repack(|_| true);
+    while let Some(step) = store.next_repack_step(&mut pass) {
+        let shrunk = step.run(store.disk());
+        if store.finish_shrink(shrunk).is_err() {
+            return false;
+        }
+    }
+    true
+}
+
+#[test]
+fn a_repack_needs_no_longer_file() {
+    let disk = cut_up();
+    let mut store = open(&disk);
+    let held = ids(&store);
+    assert!(repack(&mut store) && !store.has_a_cut_in(3));
+    assert_eq!((disk.take_peak_len(File::Data), ids(&open(&disk))), (BYTES, held));
+}
+
+#[test]
+fn a_repack_loses_nothing_to_a_failing_disk_a_kill_or_a_power_cut() {
+    let (disk, before) = (MemoryDisk::new(), cut_up().snapshot());
+    for operations in (0..).map(|nth| nth * nth) {
+        disk.restore(&before);
+        let mut store = open(&disk);
+        let held = ids(&store);
+        disk.die_after(operations);
+        let has_ended = repack(&mut store);
+        let mut stores = vec![store];
+        let mut killed = before.clone();
+        (killed.data, killed.index) = (disk.visible(File::Data), disk.visible(File::Index));
+        disk.crash(operations);
+        for files in [killed, disk.snapshot()] {
+            let copy = MemoryDisk::new();
+            copy.restore(&files);
+            stores.push(open(&copy));
+        }
+        for (nth, mut store) in stores.into_iter().enumerate() {
+            assert!(
+                held.iter().all(|&id| store.size_of(id).is_some() && store.verify(id)),
+                "{nth}, after {operations}"
+            );
+        }
+        if has_ended {
+            return;
+        }
+    }
+}
