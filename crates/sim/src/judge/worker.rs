@@ -4,6 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -36,8 +40,11 @@ pub struct WorkerWatch {
     setup: WorkerSetup,
     fault_mix: FaultMix,
     pub disk: DiskWatch,
+    lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
     leases: BTreeMap<Lease, Release>,
+    /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
+    last_given: Option<Release>,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -105,7 +112,9 @@ impl WorkerWatch {
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
             disk,
+            lease_file: folder.lease.clone(),
             leases,
+            last_given: None,
             discarded,
             durable_term: 0,
             process,
@@ -199,6 +208,25 @@ impl WorkerWatch {
             self.disk.suspend_budget(budget(readable_bytes));
         }
         Ok(())
+    }
+
+    /// What must hold between any two turns of the worker.
+    pub fn check_folder(&mut self) -> Verdict {
+        let known = &self.process;
+        // Once the members have changed, to ask for an earlier release's epoch is to ask for another slice of it.
+        let is_unambiguous = |held: &&Release| {
+            known.release.as_ref().is_some_and(|last| {
+                last == *held || last.members == held.members && known.roster.as_ref() == Some(&held.members)
+            })
+        };
+        if let Some(release) = known.handed_over.as_ref().filter(is_unambiguous) {
+            ensure!(
+                self.leases.get(&self.lease_file.load(Relaxed)) == Some(release),
+                "barrier: {} revokes the lease on {release:?} before all its ranks have asked for another",
+                self.name
+            );
+        }
+        self.disk.check_budget()
     }
 
     pub fn knows_a_release(&self) -> bool {
@@ -387,6 +415,11 @@ impl WorkerWatch {
         let release = releases.find(|it| is_it(it)).cloned();
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
+        ensure!(
+            [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),
+            "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
+            self.last_given
+        );
         known.held_over.take_if(|(held, _)| *held != release);
         known.served = (Some(release.clone()), slices.of(&release.portion(), &release.members, name)?);
         known.knows_its_readers = true;
@@ -412,6 +445,7 @@ impl WorkerWatch {
                 );
                 self.process.waiting.remove(&from);
                 self.process.handed_over = self.process.served.0.clone();
+                self.last_given = self.process.served.0.clone();
             }
             (Response::Entries(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
