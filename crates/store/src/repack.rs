@@ -1,7 +1,7 @@
 //! Putting samples back into one piece each, in a file with little room to move them in.
 //!
 //! A pass goes up the file, and pushes a gap before it. The samples that have a piece next go into the gap, whole,
-//! for as long as they fit. The others go into any holes, which widens the gap, and have their turn again later.
+//! for as long as they fit. The others go into the last holes, which widens the gap, and have their turn again later.
 //! These are moves like a shrink's, so a pass may stop anywhere.
 
 use std::{collections::BTreeMap, mem};
@@ -65,10 +65,14 @@ impl Store {
     fn moves_from(&mut self, front: u64, repack: &mut Repack) -> Vec<Move> {
         let mut gap = self.space.take_hole_before(front);
         let (mut moves, mut data_bytes, mut index_bytes) = (Vec::new(), 0, 0);
+        // Holes that the step has passed stay empty, so that the gap takes them in.
+        let (mut passed, mut reached) = (Extents::new(), front);
         while data_bytes < STEP_DATA_BYTES
             && index_bytes < STEP_INDEX_BYTES
-            && let Some(old) = repack.pieces.first_key_value().and_then(|(_, &it)| self.held.get(it))
+            && let Some((&offset, &sample)) = repack.pieces.first_key_value()
+            && let Some(old) = self.held.get(sample)
         {
+            passed.extend(self.space.take_holes_in(mem::replace(&mut reached, offset)..offset));
             let bytes = total_len(&old.extents);
             let extents = if bytes <= gap.end - gap.start {
                 gap.start += bytes;
@@ -78,7 +82,7 @@ impl Store {
             {
                 break;
             } else {
-                self.space.take(bytes)
+                self.space.take_last(bytes)
             };
             let Some(planned) = self.plan_whole_move(old, extents) else { break };
             for (offset, _) in &planned.old.extents {
@@ -88,6 +92,7 @@ impl Store {
             moves.push(planned);
         }
         self.space.free(gap.start, gap.end - gap.start);
+        self.space.free_all(&passed);
         moves
     }
 

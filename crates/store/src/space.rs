@@ -104,6 +104,26 @@ impl Space {
         extents
     }
 
+    /// Takes the last `len` free bytes. There must be so many.
+    pub fn take_last(&mut self, mut len: u64) -> Extents {
+        let mut extents = Extents::new();
+        while len > 0 {
+            let (offset, hole_len) = self.holes().next_back().expect("the holes add up to at least `len`");
+            let piece = len.min(hole_len);
+            self.claim(offset + hole_len - piece, piece);
+            extents.insert(0, (offset + hole_len - piece, piece));
+            len -= piece;
+        }
+        extents
+    }
+
+    /// Takes the holes that begin in this range.
+    pub fn take_holes_in(&mut self, range: Range<u64>) -> Extents {
+        let holes = Extents::from_iter(self.len_by_offset.range(range).map(|(&offset, &len)| (offset, len)));
+        self.claim_all(&holes);
+        holes
+    }
+
     /// Takes the hole that ends at `end`. The range is empty if none does.
     pub fn take_hole_before(&mut self, end: u64) -> Range<u64> {
         let last = self.len_by_offset.range(..end).next_back().filter(|&(offset, len)| offset + len == end);
