@@ -49,7 +49,8 @@ The first form of this had five faults.
 - A rank left from earlier trainers, which had asked for another epoch, kept a new trainer with one rank waiting for good.
 - A process that dropped its `Slice` fell silent, while its loader processes still read. It now speaks for as long as it lives.
 - A rank that had restarted too could come before another's word, and take the slice from it. If no word has come, it now waits until all ranks ask, or for the worker's first second.
-  A rank that is paused for longer than that gets `SliceExpired`, as the worker cannot tell it from none.
+  A rank that is paused for longer than that gets `SliceExpired`, as the worker cannot tell it from none. To wait for it would hang a rank that looks at the epoch before the others do.
+  `after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused` shows it.
 
 **Cost.** One thread in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
 
@@ -58,5 +59,5 @@ A look that names another epoch is a request like any other if it gives the same
 Nor can a restarted trainer be told from a look until the worker has seen its old connection close. If the release comes first, its request raises `SliceExpired`, and may be made again.
 The simulation found that with a stalled local link. Its judge allows that answer only to a request that has waited beside another wish of the same rank, for a released slice that all ranks had given up.
 
-**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and those after it, up to `after_a_wipe_a_new_rank_…`.
+**Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and those after it, up to `after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another, or a new process serves an earlier slice that no trainer has claimed.

@@ -27,7 +27,7 @@ pub struct Repack {
 impl Store {
     /// Each step moves no more than is free, so with less room than this a pass would take too many.
     pub fn least_room_to_repack(&self) -> u64 {
-        self.space.used() / (2 * self.held.len().isqrt() as u64).max(1)
+        self.space.used() / (4 * self.held.len().isqrt() as u64).max(1)
     }
 
     pub fn begin_repack(&self, may_move: impl Fn(SampleId) -> bool) -> Repack {

@@ -688,6 +688,20 @@ fn after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused() {
+    const SLOW: LinkId = LinkId(1001);
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    stage.ask_as(TRAINER, new, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+    stage.say(SLOW, &Request::Reopen { lease: holding.lease });
+    assert!(matches!(stage.first_answer(SLOW), Some(Response::Slice(_))));
+}
+
+#[test]
 fn only_hashes_that_are_old_when_trainers_ask_are_made_anew() {
     for (milliseconds, is_ready) in [(1000, true), (6000, false)] {
         let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();

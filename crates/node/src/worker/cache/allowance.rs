@@ -55,7 +55,7 @@ pub fn needs_repack(contents: &Contents) -> bool {
 /// A file that has given all its room to the index takes some back for a repack, within the budget.
 pub fn length_to_repack_in(contents: &Contents) -> u64 {
     let Contents { store, plan, .. } = contents;
-    let roomy = plan.slice_bytes().saturating_add(4 * store.least_room_to_repack());
+    let roomy = plan.slice_bytes().saturating_add(8 * store.least_room_to_repack());
     roomy.min(plan.budget_bytes()).max(store.capacity_bytes())
 }
 
