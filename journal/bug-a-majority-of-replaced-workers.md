@@ -16,17 +16,21 @@ Nodes go on passing it along every 10 s, so a standby that starts later or is wi
 Half of the voters do without that only if each of the rest runs in a folder that has served the job since votes were last voided, and is not known to have been replaced.
 The folder's lock then shows that the process before it is dead.
 
+That left two ways to a split. `keep --force` voided nothing, so with a third master dead, the old processes could still elect the second. Now it voids too, though it waits for no master's answer.
+And a folder that had been replaced one by one passed for the worker's own once its process restarted, so four old machines and four new ones could make two halves. What voters are told of a restart now marks its folder.
+
 | not chosen | why |
 |---|---|
 | A lease on each vote | Every restart would wait it out, and an outage of the masters that outlasts it would need all workers back. |
 | Every master saves every restart | No worker could restart beside a dead standby. |
 
-**What is left.** A standby that has lost its record since, or never had it, and that only the old processes reach. It sees just what it would if the first master and `w0` had died,
+**What is left.** A standby that has lost its record since, or never had it, or has been cut off ever since a `--force`, and that only the old processes reach. It sees just what it would if the first master and `w0` had died,
 and a standby with no record must take over then. That is the case of [everything put back together](open-bugs.md), with frozen processes for old disks:
 `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` is expected to fail. A copy of a running worker's folder passes for that folder.
 
 **Cost.** A new term after most workers have restarted, with a round trip and a sync at each master. A job of two waits for an operator if a worker is wiped beside a dead standby.
 
 **Tests.** In `crates/node/tests/quorums.rs`: `a_majority_of_replaced_processes_does_not_split_the_job`, `a_majority_that_was_replaced_one_by_one_does_not_split_the_job` and
-`half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders`. `only_a_master_can_void_votes` in `forgeries.rs`.
+`half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders`. There too, `a_majority_that_was_replaced_at_an_operators_word_does_not_split_the_job` and
+`half_of_the_voters_are_not_made_up_to_a_quorum_by_folders_that_were_replaced`. `only_a_master_can_void_votes` in `forgeries.rs`.
 `test_replaced_workers_that_wake_are_no_majority_for_a_standby` in `tests/test_two_masters.py`. The simulation, from seed 9000000000 on.

@@ -16,6 +16,10 @@ and begins nothing if another is further. A standing also names the roster's las
 Nor did it remember an answer: once the master that was further fell silent, it began the job again. It also began one though a node had told it of another master's term, and could claim a term below one that another had answered with.
 Now any of these makes it wait for every master, and roll calls carry the term.
 
+Two rules then kept a new job from starting with two of three masters. Its workers gather at the master that ranks highest, which half of the time is not the first, and only the first could begin it.
+Now the first one's answer will do, unless it has heard of another's job. And a blank standby that had restarted answered with term 1, which passed for a sign that the job had begun. That also let a master begin a job on
+a corpus that had changed. A master now has no term until it claims one.
+
 **What is left.** A wiped first master and wiped first members that hear from no other master, and from no node that has had one, are a new job whose standby is not running. That one must start, with no flag to say that it is new.
 `a_new_job_begins_while_its_standby_is_not_running` and `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` run the same messages, and demand opposite outcomes.
 A mark outside the master's folder would be lost with its machine, and would refuse a new job in emptied folders. To hold the other side back does not help, as it has released epochs already.
@@ -25,5 +29,7 @@ A mark outside the master's folder would be lost with its machine, and would ref
 **Tests.** `test_restarted_workers_wait_for_a_silent_standby_that_may_know_better` and `test_a_blank_standby_begins_no_job_while_the_first_master_is_silent` in `tests/test_two_masters.py`;
 `test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back` and `test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job` in `tests/test_etcd.py`; `test_a_leader_on_an_old_etcd_makes_way_for_a_standby_that_is_ahead` there too;
 `a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that_falls_silent`, `a_master_takes_a_term_above_those_that_the_others_have_answered_with` and `a_worker_that_caught_up_in_another_run_must_do_so_again` in `crates/node/tests/quorums.rs`.
+For two of three masters, `test_a_new_job_begins_though_its_workers_gather_at_a_standby_and_a_third_master_is_silent`, `a_new_job_begins_beside_one_standby_that_has_restarted_and_one_that_is_not_running`
+and `a_standby_that_has_restarted_lets_no_master_begin_a_job_that_it_may_only_take_over`.
 
 **Cases.** `masters/all_voters_wiped`, `masters/blank_standby_founds_a_job`, `masters/blank_standby_vouches`.

@@ -15,6 +15,9 @@ give `keep --force`.
 **What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
 `a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.
 
+A leftover with just the given members is resumed too. Every slice is a new job's, but `status` and `Job.epoch` show the earlier job's epoch until the first release. To ask would stop a job that has lost its record and
+all disks but one, which must go on by itself. `a_new_job_does_not_resume_a_leftover_that_has_the_same_workers` is expected to fail.
+
 **Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A job that has shrunk to half or less takes a command if its record is lost and all its workers restart.
 
 **Tests.** In `tests/test_two_masters.py`: `test_a_standby_with_the_record_of_a_longer_run_lures_no_worker`, `test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job` and

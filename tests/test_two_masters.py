@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -442,6 +443,28 @@ def test_a_blank_standby_begins_no_job_while_the_first_master_is_silent(up, corp
     list_masters(cluster, f"127.0.0.1:{free_port()}", standby, wiped=cluster.workers)
     assert_not_released(cluster, 0, cluster.workers)
     list_masters(cluster, standby, f"127.0.0.1:{free_port()}")
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_a_new_job_begins_though_its_workers_gather_at_a_standby_and_a_third_master_is_silent(up, corpus):
+    cluster = up(2)
+    masters = flag(cluster, "m0", "--listen"), describe_second_master(cluster), f"127.0.0.1:{free_port()}"
+    cluster.restart("m1")
+    for name in ("r0", "s0", *cluster.workers):
+        cluster.kill(name)
+        set_flag(cluster, name, "--master", ",".join(masters))
+    for name in cluster.workers:
+        shutil.rmtree(cluster.nodes[name]["dir"])
+
+    def the_standby_ranks_higher():
+        restart(cluster, "m0", wiped=True)
+        restart(cluster, "m1")
+        first, second = (wait_until(partial(status_of, cluster, it), "it listens") for it in ("m0", "m1"))
+        return second["master_incarnation"] > first["master_incarnation"]
+
+    wait_until(the_standby_ranks_higher, "chance has it so")
+    for name in ("r0", "s0", *cluster.workers):
+        cluster.restart(name)
     assert_whole(cluster.epoch(0), corpus)
 
 

@@ -273,7 +273,7 @@ fn a_process_whose_name_another_has_taken_since_has_no_vote() {
     for (w1, caught_up_by, leads) in [(W1, 1, false), (RESTARTED, 2, true), (W1, 3, true)] {
         let mut stage = with_record(false);
         stage.greet_as(w1, "w1", WORKER, caught_up_in(RUN, caught_up_by));
-        let restarts = vec![Restart("w1".into(), RESTARTED.0 as u32, RoundId(1, 9, 2))];
+        let restarts = vec![Restart("w1".into(), RESTARTED.0 as u32, RoundId(1, 9, 2), 0)];
         stage.greet_as(W2, "w2", WORKER, Voter { restarts, ..caught_up_in(RUN, 1) });
         stage.answer_polls(&[w1, W2]);
         assert_eq!(stage.status().leads, leads);
@@ -694,7 +694,7 @@ fn a_process_that_was_evicted_has_no_vote_once_another_has_joined_under_its_name
 fn half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders() {
     let seen = || Voter { promised: Ballot { term: 1, master: 9 }, ..Voter::default() };
     let own = || remembering(Some(record_of(2).state), None);
-    let replaced = || vec![Restart("w1".into(), 77, RoundId(1, 9, 2))];
+    let replaced = || vec![Restart("w1".into(), 77, RoundId(1, 9, 2), 0)];
     for (role, voter, restarts, voided, leads) in [
         (own(), seen(), Vec::new(), None, true),
         (WORKER, Voter::default(), Vec::new(), None, false),
@@ -844,4 +844,107 @@ fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_
         let is_refused = |order| matches!(order, Order::Refused(line) if line.contains("--force"));
         assert_eq!((stage.orders_to(OPERATOR).any(is_refused), stage.status().leads), (!force, force));
     }
+}
+
+/// What a standby answers with that has never led, and has restarted.
+fn term_of_an_idle_standby() -> u64 {
+    let record = Record::new(0, JobState::new(config(1).spec, Roster::first(config(1).members), None));
+    let mut standby = Stage::start(config(1), Some(record), AnyLedger { is_shared: false });
+    standby.say(W0, &ToMaster::AskStanding { voided: None });
+    standby.standing_told_to(W0).ballot.term
+}
+
+#[test]
+fn a_new_job_begins_beside_one_standby_that_has_restarted_and_one_that_is_not_running() {
+    let mut stage = Stage::new(1, Default::default());
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(
+        &[W0],
+        RollCall { masters: 3, term: term_of_an_idle_standby(), ..silent_standby() },
+    );
+    stage.answer_polls(&[W0]);
+    assert!(stage.status().leads);
+}
+
+#[test]
+fn a_standby_that_has_restarted_lets_no_master_begin_a_job_that_it_may_only_take_over() {
+    let config = MasterConfig { objection_to_founding: Some("a file has changed".into()), ..config(1) };
+    let mut stage = Stage::start(config, None, AnyLedger { is_shared: false });
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(&[W0], RollCall { term: term_of_an_idle_standby(), ..answered() });
+    stage.answer_polls(&[W0]);
+    assert!(!stage.status().leads);
+}
+
+/// The operator is right that the third master is gone for good, and has said nothing of the old processes.
+#[test]
+fn a_majority_that_was_replaced_at_an_operators_word_does_not_split_the_job() {
+    let (mut near, mut far, running) = (leading(3), with_record(false), [W0, RESTARTED, LinkId(22)]);
+    send_heartbeats(&mut near, &[W0], 20);
+    near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
+    near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
+    near.report_roll_call(&running, RollCall { masters: 3, voided: 0, ..silent_standby() });
+    near.say(OPERATOR, &change(&[], &[], true));
+    near.answer_polls(&running);
+    assert!(near.status().leads);
+    near.probe(W0, &mut far);
+
+    come_as_before(&mut far, 1, Vec::new());
+    come_as_before(&mut far, 2, Vec::new());
+    far.answer_polls(&[W1, W2]);
+    assert!(!far.status().leads);
+}
+
+/// If all four were replaced one by one, each side of a cut could have two new machines and two old ones.
+#[test]
+fn half_of_the_voters_are_not_made_up_to_a_quorum_by_folders_that_were_replaced() {
+    let (links, seen) = ([W0, W1, W2, LinkId(13)], Ballot { term: 1, master: 9 });
+    let in_folder =
+        |folder: u64| listing_two(Voter { promised: seen, folder_secret: folder << 48, ..Voter::default() });
+    let mut first = Stage::start(config(4), Some(record_of(4)), AnyLedger { is_shared: false });
+    for (number, link) in links.into_iter().enumerate() {
+        let voter = if number < 3 { listing_two(caught_up_in(RUN, 1)) } else { in_folder(2) };
+        first.greet_as(link, &format!("w{number}"), WORKER, voter);
+    }
+    first.answer_polls(&links);
+    assert!(is_caught_up(&first, links[3]));
+
+    let links = [W0, W1, RESTARTED, LinkId(22)];
+    for (folder, leads) in [(2, true), (1, false)] {
+        let record = Record { term: 2, ..record_of(4) };
+        let mut stage = Stage::start(config(4), Some(record), AnyLedger { is_shared: false });
+        for number in [2, 3] {
+            let own = remembering(Some(record_of(4).state), None);
+            stage.greet_as(links[number], &format!("w{number}"), own, in_folder(folder));
+        }
+        come_as_before(&mut stage, 0, restarts_told_to(&first, W0));
+        come_as_before(&mut stage, 1, Vec::new());
+        stage.report_roll_call(&links, silent_standby());
+        stage.answer_polls(&links);
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
+/// Each one that comes needs a round, so to name them all to all in each would take the cube of their number.
+#[test]
+fn workers_that_join_one_by_one_are_named_to_nobody_until_a_release_is_due() {
+    let (mut stage, mut running) = (leading(2), vec![W0, W1]);
+    stage.say(OPERATOR, &change(&["w2", "w3"], &[], false));
+    for (link, name) in [(W2, "w2"), (LinkId(13), "w3")] {
+        stage.greet(link, name, WORKER);
+        running.push(link);
+        stage.answer_polls(&running);
+        assert!(is_caught_up(&stage, link));
+    }
+    assert_eq!(restarts_told_to(&stage, W0), []);
+}
+
+/// A job that has lost its record and its other disks looks the same, and must go on by itself. The slices are those
+/// of a new job, but `Job.epoch` is the earlier one's.
+#[test]
+#[ignore = "a known issue"]
+fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
+    let mut stage = Stage::new(3, Default::default());
+    stage.greet(W0, "w0", remembering(Some(record().state), None));
+    assert_eq!(stage.status().epoch, None);
 }

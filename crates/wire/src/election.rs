@@ -85,9 +85,9 @@ pub struct Voter {
 pub struct RoundId(pub Term, pub Incarnation, pub u64);
 
 /// A worker's name, the process that took it over, and the round that was to catch that one up. Any other that
-/// caught up earlier may still run, and must not vote under the name as well.
+/// caught up earlier may still run, and must not vote under the name as well. Last comes a mark of its folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Restart(pub String, pub Incarnation, pub RoundId);
+pub struct Restart(pub String, pub Incarnation, pub RoundId, pub u32);
 
 /// A round, and its run, in which every voter that was there had restarted. It stands for a [`Restart`] of all of
 /// them, since to tell each of each would take too many bytes.
@@ -104,7 +104,7 @@ pub struct Voided(pub RunId, pub Term);
 pub struct RollCall {
     /// How many it lists, with the one that it tells.
     pub masters: u32,
-    /// That one comes first among them.
+    /// That one comes first among them, or the first has answered and has heard of no other master's job.
     pub is_first: bool,
     /// The address of one that has not answered.
     pub silent: Option<String>,
@@ -143,6 +143,9 @@ pub struct Standing {
     pub has_quorum: bool,
     /// Some members have stayed with it for longer than they would if they could reach a better one.
     pub has_settled_workers: bool,
+    /// It has been told that another master has had a later term, or has got further.
+    #[serde(default)]
+    pub has_heard_of_another: bool,
     #[serde(flatten)]
     pub progress: Progress,
     /// [Of its roster](crate::job_state::Roster::signed_off).

@@ -8,7 +8,7 @@ use reshuffle_wire::{
         GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
         WorkerReport,
     },
-    election::{Ballot, RoundId, Voided, Voter},
+    election::{Ballot, Restart, RoundId, Voided, Voter},
     frame::Incarnation,
     status::Presence,
 };
@@ -219,6 +219,16 @@ impl WorkerSlot {
             votes: Votes::default(),
             asked_at: now,
         }
+    }
+
+    /// Enough of the folder's secret to tell it from another's, and too little to guess the rest.
+    pub fn folder_mark(&self) -> u32 {
+        self.folder_secret.map_or(0, |secret| (secret >> 40) as u32)
+    }
+
+    /// Says that its present process has had the name since this round.
+    pub fn restart(&self, name: &str, round: RoundId) -> Option<Restart> {
+        Some(Restart(name.into(), self.incarnation?, round, self.folder_mark()))
     }
 
     pub fn presence(&self, now: Time) -> Presence {

@@ -153,6 +153,7 @@ impl Master {
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
+            has_heard_of_another: self.has_heard_of_another(),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
             voided: self.sealed_void(self.record.state.roster.run),
@@ -230,7 +231,7 @@ impl Master {
         self.election.fresh_start =
             self.election.fresh_start.filter(is_ours).max(fresh_start.filter(is_ours));
         for restart in restarts {
-            let Restart(name, _, round) = &restart;
+            let Restart(name, _, round, _) = &restart;
             let is_later = self.election.restarts.get(name).is_none_or(|known| known.2 < *round);
             if is_later && round.0 <= self.election.highest_term && self.has_or_will_have_a_vote(name) {
                 self.election.restarts.insert(name.clone(), restart);
@@ -249,7 +250,10 @@ impl Master {
                     || self.election.fresh_start.is_some_and(|it| it.1 == *theirs && it.0 > *round)
                     || self.record.voided_in(*theirs).is_some_and(|it| it.1 >= round.0)
             });
-            slot.votes.may_have_a_twin |= outdated.is_some() && !self.ledger.is_shared();
+            let has_moved = successor.is_some_and(|it| {
+                it.3 != slot.folder_mark() && self.election.fresh_start.is_none_or(|fresh| fresh.0 < it.2)
+            });
+            slot.votes.may_have_a_twin |= (outdated.is_some() || has_moved) && !self.ledger.is_shared();
         }
     }
 
@@ -412,7 +416,11 @@ impl Master {
         let (master, proposal) = (self.election.incarnation, self.proposal_to_send());
         let sent = self.next_proposal().filter(|_| proposal.is_some());
         let seal = sent.and_then(|proposal| self.sealer.seal_proposal(self.job, proposal));
-        let restarts = [self.note_restarts(round), self.note_joiners(round)].concat();
+        let mut restarts = self.note_restarts(round);
+        // Each joiner that comes needs a round, so they are not named to all before a release is due.
+        if !self.election.joiners.is_empty() || self.pending_release().is_some() {
+            restarts.extend_from_slice(self.note_joiners(round));
+        }
         let poll = Poll { round, master, proposal, seal, restarts, fresh_start: None };
         let mut orders = Vec::new();
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome) {
@@ -441,9 +449,7 @@ impl Master {
             return Vec::new();
         }
         let restarted = voters.filter(|(_, slot)| !slot.votes.is_caught_up());
-        let restarts: Vec<_> = restarted
-            .filter_map(|(name, slot)| Some(Restart(name.clone(), slot.incarnation?, round)))
-            .collect();
+        let restarts: Vec<_> = restarted.filter_map(|(name, slot)| slot.restart(name, round)).collect();
         self.election.restarts.extend(restarts.iter().map(|restart| (restart.0.clone(), restart.clone())));
         restarts
     }
@@ -452,34 +458,27 @@ impl Master {
         self.electorate.voters().contains(name) || self.record.state.roster.members.contains(name)
     }
 
-    fn joiners(&self) -> impl Iterator<Item = (&String, Incarnation)> {
-        let joiners = self.members().filter(|(_, slot)| !slot.rights.is_voter && slot.link.is_some());
-        joiners.filter_map(|(name, slot)| Some((name, slot.incarnation?)))
-    }
-
-    fn has_named_the_joiners(&self) -> bool {
-        self.joiners().eq(self.election.joiners.iter().map(|Restart(name, process, _)| (name, *process)))
-    }
-
+    /// Returns the members that have no vote yet, as named from this round on unless they are named already.
     /// A process that had one of their names before it was evicted or removed may still run, and be caught up.
-    fn note_joiners(&mut self, round: u64) -> Vec<Restart> {
-        if !self.has_named_the_joiners() {
-            let round = RoundId(self.record.term, self.election.incarnation, round);
-            self.election.joiners =
-                self.joiners().map(|(name, process)| Restart(name.clone(), process, round)).collect();
+    fn note_joiners(&mut self, round: u64) -> &[Restart] {
+        let round = RoundId(self.record.term, self.election.incarnation, round);
+        let joiners = self.members().filter(|(_, slot)| !slot.rights.is_voter && slot.link.is_some());
+        let joiners: Vec<_> = joiners.filter_map(|(name, slot)| slot.restart(name, round)).collect();
+        let named = self.election.joiners.iter().map(|it| (&it.0, it.1));
+        if !named.eq(joiners.iter().map(|it| (&it.0, it.1))) {
+            self.election.restarts.extend(joiners.iter().map(|joiner| (joiner.0.clone(), joiner.clone())));
+            self.election.joiners = joiners;
         }
-        let joiners = self.election.joiners.clone();
-        self.election.restarts.extend(joiners.iter().map(|joiner| (joiner.0.clone(), joiner.clone())));
-        joiners
+        &self.election.joiners
     }
 
     /// Whether every member knows which processes the next release gives a vote to. If not, they are told.
     pub(super) fn introduce_joiners(&mut self) -> bool {
-        if self.joiners().next().is_none() {
+        let Some(&Restart(_, _, RoundId(.., since), _)) =
+            self.note_joiners(self.election.round.number + 1).first()
+        else {
             return true;
-        }
-        let named = self.election.joiners.first().filter(|_| self.has_named_the_joiners());
-        let since = named.map_or(u64::MAX, |Restart(_, _, round)| round.2);
+        };
         if self.members().any(|(_, slot)| slot.votes.polled < since)
             && self.election.round.state == RoundState::Closed
         {

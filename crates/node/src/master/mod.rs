@@ -176,8 +176,7 @@ impl Master {
             Some(record) => {
                 record.check_job(&spec)?;
                 record.check_launch(launch)?;
-                // Term 1 is the first master's, even if it died before it had won that.
-                Record { term: record.term.max(1), ..record }
+                record
             }
             None => {
                 let roster = Roster { run: incarnation, ..Roster::first(members.clone()) };

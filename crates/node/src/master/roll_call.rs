@@ -44,7 +44,7 @@ impl Master {
     }
 
     /// Once all the workers are here that the job is to go on with. Returns whether the other masters know of it.
-    fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
+    pub(super) fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
         let term = self.election.highest_term().max(self.voided_term());
         if self.ledger.is_shared() || term == 0 {
             return true;
@@ -106,17 +106,20 @@ impl Master {
         live.filter_map(|slot| Some((slot.report.as_ref()?.roll_call.as_deref()?, slot.told.hello_at)))
     }
 
-    /// A new job must start while its standbys are not running. So one master may begin it without them: the one
-    /// that the workers list first, or that etcd or a launch has chosen. But those that do answer are heeded,
-    /// also after they have fallen silent, and so is any node that has had another master.
+    /// A new job must start while its standbys are not running. So it needs only one master: the one that the workers
+    /// list first, though they may gather at another, or the one that etcd or a launch has chosen. But those that do
+    /// answer are heeded, also after they have fallen silent, and so is any node that has had another master.
     fn may_found_the_job(&self, now: Time) -> bool {
         let state = &self.record.state;
         let is_first = self.ledger.is_shared() || self.roll_calls(now).any(|(call, _)| call.is_first);
-        let may_have_begun = self.is_superseded() || self.has_heard_of_more;
         state.release_since_launch().is_none()
             && self.electorate.is_whole()
-            && (state.roster.launch.id > 0 || is_first && !may_have_begun)
+            && (state.roster.launch.id > 0 || is_first && !self.has_heard_of_another())
             && self.none_has_answered_that_it_is_further(now)
+    }
+
+    pub(super) fn has_heard_of_another(&self) -> bool {
+        self.is_superseded() || self.has_heard_of_more
     }
 
     /// Not until every worker that lists other masters has asked them.

@@ -99,6 +99,10 @@ impl Master {
         }
         if force {
             self.takes_doubtful_copies |= self.doubtful_copy.is_some();
+            // The word is for masters that are stopped. Those that run must still hear of processes that were replaced.
+            if !self.hears_quorum(now) {
+                self.void_earlier_votes(now, out);
+            }
             self.clear_workers(true);
         }
         Ok(())

@@ -23,6 +23,7 @@ impl MasterConfig {
             is_standby: true,
             has_quorum: false,
             has_settled_workers: false,
+            has_heard_of_another: false,
             progress: copy.map(|copy| copy.state.progress()).unwrap_or_default(),
             signed_off: copy.map(|copy| copy.state.roster.signed_off()).unwrap_or_default(),
             voided: None,

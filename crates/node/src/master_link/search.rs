@@ -120,6 +120,7 @@ impl Search {
                     if other.has_quorum || other.knowledge() > ours.knowledge() {
                         call.ahead = Some(address.clone());
                     }
+                    call.is_first |= index == 0 && !other.has_heard_of_another;
                     let voided = match (ours.voided, other.voided) {
                         (Some((ours, _)), Some((Voided(run, term), _))) if run == ours.0 => term,
                         _ => 0,
@@ -178,6 +179,7 @@ mod tests {
             is_standby,
             has_quorum,
             has_settled_workers,
+            has_heard_of_another: false,
             progress,
             signed_off,
             voided,
@@ -213,6 +215,15 @@ mod tests {
         search.note_answer(ms(1), 1, standing(false));
         search.set_standing(ms(1000), standing(false));
         assert!(search.roll_call(ms(1001), &addresses(), 0).is_none_or(|call| call.silent.is_some()));
+    }
+
+    #[test]
+    fn the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one() {
+        for has_heard_of_another in [false, true] {
+            let mut search = probing(false);
+            search.note_answer(ms(1), 0, Standing { has_heard_of_another, ..standing(false) });
+            assert_eq!(search.roll_call(ms(2), &addresses(), 1).unwrap().is_first, !has_heard_of_another);
+        }
     }
 
     #[test]
