@@ -152,6 +152,12 @@ fn nothing_that_a_read_waits_for_is_overtaken_for_long() {
     }
 }
 
+/// Workers had passed over the senders that ended their fetches for the early start.
+#[test]
+fn a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass() {
+    assert_eq!(run(1_294_000_359).err(), None);
+}
+
 #[test]
 fn announcements_to_many_workers_leave_room_on_a_slow_link() {
     for seed in [1_007_030_435, 1_007_141_159] {
@@ -201,10 +207,4 @@ fn a_seed_replays_exactly() {
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));
     }
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass() {
-    assert_eq!(run(1_294_000_359).err(), None);
 }

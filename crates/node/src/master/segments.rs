@@ -147,15 +147,22 @@ impl SegmentScheduler {
     /// At equal speeds, all that the other senders had in hand would overtake a chunk. Twice that is late, if its
     /// sender was also at most half as fast as they. Otherwise the chunk is only heavy, and no faster elsewhere.
     fn is_late(&self, chunk: &Chunk) -> bool {
-        let others = self.out.len().saturating_sub(1).max(1);
-        chunk.overtaken > 2 * self.chunks_a_sender * others
-            && chunk.own_bytes <= chunk.others_bytes / (2 * others as u64)
+        chunk.overtaken > 2 * self.chunks_a_sender * self.others() && self.is_slower(chunk, 2)
+    }
+
+    fn others(&self) -> usize {
+        self.out.len().saturating_sub(1).max(1)
+    }
+
+    fn is_slower(&self, chunk: &Chunk, times: u64) -> bool {
+        chunk.own_bytes <= chunk.others_bytes / (times * self.others() as u64)
     }
 
     /// Whether its sender has sent more since than a handful of the others' chunks weigh. To begin again would lose that.
+    /// But it may have slowed to a crawl since.
     fn is_far_along(&self, chunk: &Chunk) -> bool {
         let mean_bytes = chunk.others_bytes / chunk.overtaken.max(1) as u64;
-        chunk.own_bytes > mean_bytes.saturating_mul(self.chunks_a_sender as u64)
+        chunk.own_bytes > mean_bytes.saturating_mul(self.chunks_a_sender as u64) && !self.is_slower(chunk, 4)
     }
 
     /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
@@ -288,13 +295,17 @@ mod tests {
     /// How often the first chunk is taken back if it never ends, while its sender sends so much for each 100
     /// bytes of another's.
     fn times_taken_back(holders_bytes: u64) -> u32 {
+        times_taken_back_at(|_| holders_bytes)
+    }
+
+    fn times_taken_back_at(holders_bytes: impl Fn(u32) -> u64) -> u32 {
         let senders = [LinkId(0), LinkId(1), LinkId(2)];
         let (mut scheduler, mut times) = (SegmentScheduler::in_reading_order(1 << 30, 1000, 1 << 20), 0);
-        for _ in 0..100 {
+        for round in 0..100 {
             scheduler.hand_out(&senders, SEGMENTS);
             for sender in senders {
                 let first = scheduler.out[&sender][0].segments.clone();
-                scheduler.count_bytes(sender, if first.contains(&0) { holders_bytes } else { 100 });
+                scheduler.count_bytes(sender, if first.contains(&0) { holders_bytes(round) } else { 100 });
                 if !first.contains(&0) {
                     scheduler.sent(sender, first);
                 }
@@ -320,5 +331,10 @@ mod tests {
     #[test]
     fn a_heavy_chunk_is_not_begun_again_once_much_of_it_has_been_sent() {
         assert_eq!(times_taken_back(48), 0);
+    }
+
+    #[test]
+    fn a_chunk_is_taken_from_a_sender_that_slows_to_a_crawl_after_much_of_it() {
+        assert_eq!(times_taken_back_at(|round| if round == 0 { 1000 } else { 1 }), 1);
     }
 }
