@@ -325,7 +325,9 @@ impl Worker {
                 cache.read_slice_back();
             }
         }
-        self.validation.serve(now, state, cache, pool, out);
+        if !state.may_be_misled {
+            self.validation.serve(now, state, cache, pool, out);
+        }
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {

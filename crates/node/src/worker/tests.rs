@@ -251,7 +251,7 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
 
 /// The first master has woken from a pause, and takes old heartbeats for a quorum.
 #[test]
-fn a_worker_that_lists_several_masters_serves_nothing_before_it_has_caught_up() {
+fn a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_up() {
     let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
     let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
     stage.welcome();

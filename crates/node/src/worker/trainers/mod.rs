@@ -394,7 +394,8 @@ impl TrainerSessions {
             return;
         }
         for Waiter { request, .. } in self.waiters.values() {
-            let asked = || Ask::of(request).filter(|ask| ask.is_met(state)).and(state.leased());
+            let is_met = |ask: &Ask| ask.is_met(state) && !state.may_be_misled;
+            let asked = || Ask::of(request).filter(is_met).and(state.leased());
             if let Some(lease) = lease_in(request).or_else(|| Some(asked()?.1)) {
                 state.note_reader(lease);
             }
