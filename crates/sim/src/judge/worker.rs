@@ -437,8 +437,7 @@ impl WorkerWatch {
             (Response::Slice(header), _) if !header.is_validation() => {
                 let leased = self.leases.get(&header.lease).cloned();
                 let is_it = |it: &Release| {
-                    (it.portion(), &it.members) == (header.portion(), &header.members)
-                        && leased.as_ref().is_none_or(|leased| leased == it)
+                    *it == header.release() && leased.as_ref().is_none_or(|leased| leased == it)
                 };
                 self.serves(is_it, slices)?;
                 let known = &self.process;
