@@ -345,7 +345,8 @@ impl EpochState {
             self.job.set_coming(coming);
             self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
         }
-        self.is_directed = true;
+        // Hashes that were made by the record alone may be of any age.
+        self.has_new_release |= !mem::replace(&mut self.is_directed, true) && self.job.release.is_some();
         self.aim(must_plan_anew);
     }
 

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
-use reshuffle_store::{BlockingStore, Header, MemoryDisk, OpenError};
+use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
     control::{
@@ -740,6 +740,33 @@ fn after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused() {
     stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));
     stage.say(SLOW, &Request::Reopen { lease: holding.lease });
     assert!(matches!(stage.first_answer(SLOW), Some(Response::Slice(_))));
+}
+
+#[test]
+fn hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks() {
+    let disk = disk_with_the_corpus();
+    let direct = |stage: &mut Stage| {
+        stage.welcome();
+        let (roster, release) = (Roster::first(Membership::numbered(2).unwrap()), (1, 7.into(), None));
+        let goal = to_epoch_8().map(|goal| Goal { epoch: 7, stream: Stream::Fill, ..goal });
+        let (roster, release) = (Some(roster), Some(release));
+        stage.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal,
+            checkpoint: None,
+            seal: None,
+        })));
+    };
+    direct(&mut Stage::start(&disk, |_| false).unwrap());
+    let mut stage = Stage::start_with(&disk, |_| false, |config| config.disk = DiskLimit::Bytes(3)).unwrap();
+    (0..100).for_each(|_| stage.wait(200));
+    assert_eq!(disk.file_len(File::Data), 3);
+    (0..3).for_each(|at| disk.flip_byte(File::Data, at));
+    direct(&mut stage);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    let report = stage.last_report();
+    assert!(report.damaged_samples > 0, "{report:?}");
 }
 
 #[test]
