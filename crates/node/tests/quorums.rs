@@ -830,6 +830,19 @@ fn a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers() {
     }
 }
 
+/// The simulation's operator would answer the question, and so hide that it was asked.
+#[test]
+fn a_job_that_most_of_its_first_members_bring_is_rebuilt_with_no_operator() {
+    let (mut stage, mut state) = (Stage::new(3, Default::default()), record().state);
+    state.roster.members = Membership::numbered(2).unwrap();
+    for (link, name) in [(RESTARTED, "w0"), (W1, "w1"), (W0, "w0")] {
+        stage.greet(link, name, remembering(Some(state.clone()), None));
+    }
+    stage.answer_polls(&[W0, W1]);
+    stage.answer_polls(&[W0, W1]);
+    assert_eq!((stage.status().leads, stage.status().epoch), (true, Some(0)));
+}
+
 #[test]
 fn blank_first_members_begin_no_job_while_another_worker_offers_one_that_began_with_them() {
     let (mut stage, mut grown) = (Stage::new(3, Default::default()), record().state);
