@@ -11,3 +11,9 @@ Cases: `disk/trainer_not_told_of_small_disk`, `disk/validation_waits_for_room_un
 **Cost.** None.
 
 **Tests.** `test_a_removed_workers_trainer_is_told_that_its_slice_does_not_fit` and `test_a_trainer_is_told_that_the_validation_part_does_not_fit_beside_its_slice` in `tests/test_blocked.py`.
+
+## An exit over a removal that was undone
+
+Found by a sweep of the simulation (seed 8060001043 at the time). Before a job's first release, a removal that was never confirmed made a slice too large, and another master's roster undid it. The worker took the old
+shortfall for a mistake in how the job was started, and exited. It now goes only by a plan for the present members, at no cost:
+`a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_large` in `crates/node/src/worker/tests.rs`.

@@ -17,6 +17,11 @@ sample could ask again only after 11 s. The end now leaves with the last block, 
 Seed 291000258 was a seventh. Three healthy senders shared a full link, and by chance one got under half of what the others did. It lost a heavy chunk a millisecond before the end, and a read waited for all of it again.
 A sender now keeps a late chunk once it has sent more than its hand of ordinary chunks would weigh: `a_heavy_chunk_is_not_begun_again_once_much_of_it_has_been_sent`, in `master/segments.rs`.
 That thins the tail and does not end it. With the limit at 9 s in place of 15, a like rule left 42 failures of 1,500 such jobs, where there had been 46.
+That rule first held however slow the sender became afterwards. It now ends at a quarter of the others' speed: `a_chunk_is_taken_from_a_sender_that_slows_to_a_crawl_after_much_of_it`.
+
+Seed 1294000359 was an eighth, under multicast. Senders end all fetches as an early start is asked for. Workers took that for a sender that cannot read, and passed it over for 32 requests. So one worker sent all
+its urgent fetches to one sender of three, and another's ordinary fetch waited there for 22 s. Fetches that were open at an early start now count against no sender, at no cost:
+`a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over`, in `worker/receive/tests.rs`.
 
 ## Parity that was lost for all
 

@@ -33,3 +33,17 @@ For two of three masters, `test_a_new_job_begins_though_its_workers_gather_at_a_
 and `a_standby_that_has_restarted_lets_no_master_begin_a_job_that_it_may_only_take_over`.
 
 **Cases.** `masters/all_voters_wiped`, `masters/blank_standby_founds_a_job`, `masters/blank_standby_vouches`.
+
+## A worker on an old disk believed a master that had been replaced
+
+Found by a sweep of the simulation (seed 60010703 at the time).
+
+**How it showed.** A worker came back on an old disk, and its trainers asked for an earlier epoch. A master woke from a stall, took old heartbeats for a quorum, and told it of an old release of that epoch.
+The worker handed that slice out. Had the members changed since, the others would have got another division of the epoch.
+
+**Fix.** A worker that lists several masters hands out no slice and no validation part until it has caught up, which takes a fresh vote of a quorum. Trainers that have their slice read on.
+To hold back the whole directive was tried first, and left files over their budget meanwhile.
+
+**Cost.** One round of votes after such a worker restarts.
+
+**Test.** `a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_up` in `crates/node/src/worker/tests.rs`.

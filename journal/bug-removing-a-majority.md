@@ -43,3 +43,16 @@ removal of the third was then taken there with no `--force`, and the two histori
 **Cost.** To remove half of the workers or more is not confirmed while all the rest are down.
 
 **Test.** `quorums.rs`: `workers_that_an_operator_has_removed_elect_no_second_master`.
+
+## Workers that were added back elected a second master
+
+Found by reading the fix above.
+
+**How it showed.** As above, but the operator then ran `members add` for the two at the standby. That took no `--force`, and made them a majority with a kept member, while the third went on by itself.
+
+**Fix.** While half of the voters or fewer are kept, a master with no quorum lets nobody join those (`change_members`). It does on `--force`, or if it hears workers and none of them lists another master. Then it begins a
+generation, so that the worker that was kept undoes nothing if it returns.
+
+**Cost.** A flag, or a running worker, to undo a removal of half or more at a master with no quorum, before the next release.
+
+**Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the one after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.

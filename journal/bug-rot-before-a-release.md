@@ -17,3 +17,9 @@ For 75 GB that is 38 s at 2 GB/s, 150 s at 500 MB/s, and 10 minutes on a network
 **What is left.** Damage after that last look is the read's to catch, as is damage to a released slice under a worker that has restarted, and in an early start.
 
 **Tests.** `test_rot_after_the_next_slice_has_arrived_is_mended_before_its_epoch_begins`; `only_hashes_that_are_old_when_trainers_ask_are_made_anew`.
+
+## Hashes from before any master spoke
+
+Found by a sweep of the simulation (seed 1310030674 at the time). A restarted worker whose file is longer than `--disk` cuts it back with no master, and hashes what it keeps. When a master spoke 25 s later, it called an early
+start's slice whole on those hashes, with a byte flipped since. The first directive now ends the trust in them, as a release does. That costs such a worker one more reading of its slice:
+`hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks` in `crates/node/src/worker/tests.rs`.

@@ -42,12 +42,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |
 
-## Senders and transports
-
-| test | cause |
-|---|---|
-| `a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass` | Seed 1294000359, under multicast, which has not been traced. Its job is like those of [the other long waits](bug-long-waits-in-the-simulation.md). A seed that drifts and passes is not thereby fixed. |
-
 ## Bytes
 
 | test | cause |
