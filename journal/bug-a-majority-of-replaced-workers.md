@@ -24,8 +24,11 @@ And a folder that had been replaced one by one passed for the worker's own once 
 | A lease on each vote | Every restart would wait it out, and an outage of the masters that outlasts it would need all workers back. |
 | Every master saves every restart | No worker could restart beside a dead standby. |
 
-**What is left.** A standby that has lost its record since, or never had it, or has been cut off ever since a `--force`, and that only the old processes reach. It sees just what it would if the first master and `w0` had died,
-and a standby with no record must take over then. That is the case of [everything put back together](open-bugs.md), with frozen processes for old disks:
+The old processes also forgot what they were told. Found by reading the argument below. They could be turned away for days, and still elect a standby that was wiped or first started during a later cut.
+Now a master tells whom it turns away how it stands. A process that hears from any master that its vote is void carries that, with the seal, in every hello. One such process is enough for a standby.
+
+**What is left.** A standby that has lost its record since, or that `--force` declared stopped for good, and that only old processes reach, none of which has heard from a master that knows.
+It sees just what it would if the first master and `w0` had died, and a standby with no record must take over then. To have the old processes remember the standby's folder would not help: it can be put back too, or not be running yet. That is the case of [everything put back together](open-bugs.md), with frozen processes for old disks:
 `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` is expected to fail. A copy of a running worker's folder passes for that folder.
 
 **Cost.** A new term after most workers have restarted, with a round trip and a sync at each master. A job of two waits for an operator if a worker is wiped beside a dead standby.
@@ -33,4 +36,4 @@ and a standby with no record must take over then. That is the case of [everythin
 **Tests.** In `crates/node/tests/quorums.rs`: `a_majority_of_replaced_processes_does_not_split_the_job`, `a_majority_that_was_replaced_one_by_one_does_not_split_the_job` and
 `half_of_the_voters_need_no_other_masters_answer_only_if_the_rest_have_their_own_folders`. There too, `a_majority_that_was_replaced_at_an_operators_word_does_not_split_the_job` and
 `half_of_the_voters_are_not_made_up_to_a_quorum_by_folders_that_were_replaced`. `only_a_master_can_void_votes` in `forgeries.rs`.
-`test_replaced_workers_that_wake_are_no_majority_for_a_standby` in `tests/test_two_masters.py`. The simulation, from seed 9000000000 on.
+`test_replaced_workers_that_wake_are_no_majority_for_a_standby` and `test_replaced_workers_that_were_turned_away_elect_no_standby_that_has_no_record` in `tests/test_two_masters.py`. The simulation, from seed 9000000000 on.

@@ -552,8 +552,9 @@ def test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word(up, corp
     assert_whole(cluster.epoch(0, cluster.workers if job == "new" else ["w0"]), corpus)
 
 
-def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
-    cluster, old, new = up(3, *EVICTING), ["w1", "w2"], ["new-w1", "new-w2"]
+def replace_frozen_workers(cluster, corpus, old, tmp_path):
+    """Has epoch 1 released to new processes in empty folders, and returns what those are called here."""
+    new = [f"new-{name}" for name in old]
     list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
     cluster.restart("m1")
     cluster.epoch(0)
@@ -564,14 +565,10 @@ def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tm
         cluster.nodes[copy]["socket"] = str(tmp_path / copy / "worker.sock")
         cluster.restart(copy)
     assert_whole(cluster.epoch(1, ["w0", *new]), corpus)
+    return new
 
-    # To the rest, this is a cut. The standby has only its record to go by.
-    for name in ("m0", "w0", *new):
-        cluster.signal(name, signal.SIGSTOP)
-    restart(cluster, "m1")
-    for name in old:
-        cluster.signal(name, signal.SIGCONT)
 
+def assert_standby_is_not_elected(cluster, old):
     def hears_both():
         status = status_of(cluster, "m1")
         return [it["name"] for it in status.get("workers", []) if it["presence"] == "live"] == old
@@ -579,6 +576,37 @@ def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tm
     wait_until(hears_both, "they follow the standby")
     assert_not_released(cluster, 1, old)
     assert not status_of(cluster, "m1")["leads"]
+
+
+def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
+    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    new = replace_frozen_workers(cluster, corpus, old, tmp_path)
+
+    # To the rest, this is a cut. The standby has only its record to go by.
+    for name in ("m0", "w0", *new):
+        cluster.signal(name, signal.SIGSTOP)
+    restart(cluster, "m1")
+    for name in old:
+        cluster.signal(name, signal.SIGCONT)
+    assert_standby_is_not_elected(cluster, old)
+
+
+def test_replaced_workers_that_were_turned_away_elect_no_standby_that_has_no_record(up, corpus, tmp_path):
+    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    new = replace_frozen_workers(cluster, corpus, old, tmp_path)
+    cluster.kill("m1")
+    for name in old:
+        cluster.signal(name, signal.SIGCONT)
+
+    def have_called():
+        return [it["name"] for it in status_of(cluster, "m0").get("workers", []) if it["problem"]] == old
+
+    wait_until(have_called, "the master turns them away")
+    for name in ("m0", "r0", "s0", "w0", *new):
+        cluster.signal(name, signal.SIGSTOP)
+    shutil.rmtree(flag(cluster, "m1", "--dir"))
+    cluster.restart("m1")
+    assert_standby_is_not_elected(cluster, old)
 
 
 def test_a_lost_worker_is_evicted_after_the_others_have_restarted(up):

@@ -150,6 +150,15 @@ fn only_a_master_can_void_votes() {
 }
 
 #[test]
+fn no_hello_voids_votes_without_a_masters_seal() {
+    let (_, state, seal) = having_released(OURS);
+    let (mut standby, voided) = (blank_master(OURS), Some((Voided(state.roster.run, 5), None)));
+    standby.greet_as(LIAR, "w0", remembering(Some(state), seal), Voter { voided, ..Voter::default() });
+    standby.answer_polls(&[LIAR]);
+    assert_eq!(standby.standing_told_to(LIAR).voided.filter(|(it, _)| it.1 == 5), None);
+}
+
+#[test]
 fn a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery() {
     let (_, state, _) = having_released(OURS);
     let mut standby = blank_master(OURS);

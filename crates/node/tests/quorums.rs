@@ -704,6 +704,20 @@ fn a_majority_of_replaced_processes_does_not_split_the_job() {
     assert!(far.status().leads);
 }
 
+#[test]
+fn one_replaced_process_that_knows_it_keeps_the_others_from_electing_a_blank_standby() {
+    for knowing in [W1, W2] {
+        let mut wiped = Stage::new(3, Default::default());
+        for (link, name) in [(W1, "w1"), (W2, "w2")] {
+            let voided = (link == knowing).then_some((Voided(RUN, 1), None));
+            let voter = listing_two(Voter { voided, ..caught_up_in(RUN, 1) });
+            wiped.greet_as(link, name, remembering(Some(record().state), None), voter);
+        }
+        wiped.answer_polls(&[W1, W2]);
+        assert!(!wiped.status().leads);
+    }
+}
+
 /// The standby sees just what it would if the first master and `w0` had died, and it is there to take over then.
 #[test]
 #[ignore = "a known issue"]

@@ -78,6 +78,9 @@ pub struct Voter {
     /// It has found its name taken, and has voted for no release since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_turned_away: bool,
+    /// A master's word that its own vote is void, for a master that has lost or missed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voided: Option<(Voided, Option<Seal>)>,
 }
 
 /// A poll's ballot and round. Of two, the greater is the later.

@@ -130,6 +130,9 @@ impl Master {
                 if let Some(copy) = copy {
                     self.restore_if_later(now, &name, &copy, term_seen, out);
                 }
+                if let Some(voided) = voter.voided {
+                    self.take_void(now, voided, out);
+                }
                 let mut votes = Votes::of(&voter);
                 votes.may_have_a_twin =
                     !self.ledger.is_shared() && (!knows_the_job || term_seen <= self.voided_term());

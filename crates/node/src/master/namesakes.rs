@@ -109,6 +109,8 @@ impl Master {
             self.record.note(now, format!("worker {name}: {CONTESTED}"));
         }
         let line = format!("another process has the name {name} there; stop the wrong one");
+        // It may have lost its vote, and must not use that at a master that does not know.
+        self.order(link, Order::Standing(self.standing(now)), out);
         self.order(link, Order::NameIsTaken, out);
         self.answer_and_close(now, link, Order::WrongJob(line), out);
     }

@@ -6,7 +6,8 @@
 //! long as they stay, they can have voted nowhere else.
 //!
 //! The processes that they replace may only be frozen, and be a majority at a standby later. So with no shared ledger,
-//! every master that answers must first have saved that all votes so far are [void](Voided).
+//! every master that answers must first have saved that all votes so far are [void](Voided). Such a process that
+//! hears of it tells every master that it comes to.
 
 use std::time::Duration;
 
@@ -73,21 +74,34 @@ impl Master {
         self.record.voided_in(self.record.state.roster.run).map_or(0, |voided| voided.1)
     }
 
-    /// The answer for a node of another master. One with a quorum voids nothing: the asker then waits.
+    /// Takes in what a node has heard from another master, and returns whether that is sound. A master with a quorum
+    /// voids nothing: the other then waits.
+    pub(super) fn take_void(
+        &mut self,
+        now: Time,
+        (voided, seal): (Voided, Option<Seal>),
+        out: &mut Outbox,
+    ) -> bool {
+        let is_sound = voided.1 < MAX_COUNT && self.sealer.accepts_void(self.job, voided, seal);
+        if is_sound && !self.hears_quorum(now) {
+            self.void(voided, out);
+        }
+        is_sound
+    }
+
+    /// The answer for a node of another master.
     pub(super) fn answer_the_roll(
         &mut self,
         now: Time,
         voided: Option<(JobId, Voided, Option<Seal>)>,
         out: &mut Outbox,
     ) -> Standing {
-        let is_sound = |&(job, voided, seal): &(_, Voided, _)| {
-            job == self.job && voided.1 < MAX_COUNT && self.sealer.accepts_void(job, voided, seal)
-        };
-        let Some((_, voided, _)) = voided.filter(is_sound) else { return self.standing(now) };
-        if !self.hears_quorum(now) {
-            self.void(voided, out);
+        match voided {
+            Some((job, voided, seal)) if job == self.job && self.take_void(now, (voided, seal), out) => {
+                Standing { voided: self.sealed_void(voided.0), ..self.standing(now) }
+            }
+            _ => self.standing(now),
         }
-        Standing { voided: self.sealed_void(voided.0), ..self.standing(now) }
     }
 
     pub(super) fn sealed_void(&self, run: RunId) -> Option<(Voided, Option<Seal>)> {

@@ -166,6 +166,9 @@ impl MasterLink {
     /// Returns the order if it is one for the node itself to act on.
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) -> Option<Order> {
         let message = message::decode::<FromMaster>(body);
+        if let Ok(FromMaster { order: Order::Standing(standing), .. }) = &message {
+            voter::note_void(&mut self.voter, standing);
+        }
         if let Some(address) = self.search.end(link) {
             out.close(link);
             if let Ok(FromMaster { order: Order::Standing(standing), .. }) = message {
@@ -248,7 +251,10 @@ impl MasterLink {
                 session.answered.1 = RoundId(term, poll.master, poll.round);
                 self.send(&ToMaster::Vote { round: poll.round }, out);
             }
-            Order::CaughtUp => (self.voter.is_caught_up, self.voter.caught_up_in) = (true, session.answered),
+            Order::CaughtUp => {
+                (self.voter.is_caught_up, self.voter.caught_up_in) = (true, session.answered);
+                self.voter.voided = None;
+            }
             _ => {}
         }
         Some(order)

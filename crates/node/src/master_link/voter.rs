@@ -3,7 +3,7 @@
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::Term,
-    election::{Ballot, Poll, Proposal, Restart, Voter},
+    election::{Ballot, Poll, Proposal, Restart, RoundId, Standing, Voided, Voter},
 };
 
 /// Promises the poll's ballot and accepts its proposal, unless a higher ballot was promised.
@@ -30,6 +30,13 @@ pub fn vote(voter: &mut Voter, term: Term, poll: &Poll, roster: &Membership) -> 
         restarts.dedup_by(|earlier, latest| earlier.0 == latest.0);
     }
     true
+}
+
+/// Keeps a master's word that the worker has lost its vote, until it has caught up again.
+pub fn note_void(voter: &mut Voter, standing: &Standing) {
+    let (run, RoundId(term, ..)) = voter.caught_up_in;
+    let is_ours = |(voided, _): &(Voided, _)| voter.is_caught_up && voided.0 == run && voided.1 >= term;
+    voter.voided = standing.voided.filter(is_ours).or(voter.voided);
 }
 
 #[cfg(test)]
