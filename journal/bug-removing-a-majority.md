@@ -50,9 +50,45 @@ Found by reading the fix above.
 
 **How it showed.** As above, but the operator then ran `members add` for the two at the standby. That took no `--force`, and made them a majority with a kept member, while the third went on by itself.
 
-**Fix.** While half of the voters or fewer are kept, a master with no quorum lets nobody join those (`change_members`). It does on `--force`, or if it hears workers and none of them lists another master. Then it begins a
+**Fix.** While half of the voters or fewer are kept, a master with no quorum lets nobody join those (`change_members`). It does on `--force`. Then it begins a
 generation, so that the worker that was kept undoes nothing if it returns.
 
-**Cost.** A flag, or a running worker, to undo a removal of half or more at a master with no quorum, before the next release.
+At first a job's only master needed no flag. A tester of recent fixes put that master back on an older copy of its folder while the kept worker was paused. `members add` then exited with 0, and
+overruled two releases and a confirmed change. No master can tell that its record is the latest, so the exception is gone.
 
-**Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the one after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.
+**Cost.** A flag to undo a removal of half or more at a master with no quorum, before the next release.
+
+**Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the two after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.
+
+## A new member on an empty disk made the removed workers a quorum
+
+Found by a tester of recent fixes.
+
+**How it showed.** All members were replaced by new names, and the old ones ran on behind a cut with the standby. Epochs later a new member was wiped, and came up on their side. The standby led, and every sample went to two workers.
+
+**Cause.** A majority needs one worker that was kept. A new member passed for that by its mere presence, since it had no vote yet.
+
+**Fix.** It must have caught up, like any other (`is_quorum`). And the voters are told when it restarts, so that a process which it has replaced does not count either.
+
+**Cost.** If no voter is kept and no new member has caught up, the change is confirmed only once all the new members have come.
+
+**Tests.** `quorums.rs`: `workers_that_have_all_been_removed_elect_no_master_with_a_new_member_that_has_not_caught_up` and the one after it.
+
+## A job that had shrunk hung after one broken connection
+
+Found by a tester of the core.
+
+**How it showed.** A job with two masters was shrunk from five workers to two. `members` exited with 0, and the three were switched off. Before the next release one connection was reset, and the job waited for `keep --force`, though both masters ran.
+
+**Cause.** That a quorum had saved the removal was noted only on the workers' links. Without that, the master feared a majority elsewhere.
+
+**Fix.** The record notes it (`confirmed_minority`), for that roster and release. The few then go on as restarted workers do: once every listed master has answered, and has saved that earlier votes are void.
+
+| not chosen | why |
+|---|---|
+| The few are a quorum outright | The removed may have been added back at another master, without their knowing. |
+| A mark in the roster, for every master to see | It helps only while the master that confirmed is silent or wiped. A silent one takes `keep --force` anyway. |
+
+**Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent, or the leader has lost its record.
+
+**Test.** `quorums.rs`: `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered`.

@@ -437,6 +437,55 @@ fn workers_that_an_operator_has_removed_elect_no_second_master() {
     assert!(!other.status().leads);
 }
 
+/// `n0` may have gone on alone, and have lost its disk since.
+#[test]
+fn workers_that_have_all_been_removed_elect_no_master_with_a_new_member_that_has_not_caught_up() {
+    for (n0, leads) in [(Voter::default(), false), (caught_up_in(RUN, 1), true)] {
+        let mut other = with_only_new_members(&["n0"]);
+        other.greet_as(RESTARTED, "n0", WORKER, listing_two(n0));
+        other.report_roll_call(&[W0, W1, W2, RESTARTED], silent_standby());
+        other.answer_polls(&[W0, W1, W2, RESTARTED]);
+        assert_eq!(other.status().leads, leads);
+    }
+}
+
+#[test]
+fn workers_that_have_all_been_removed_are_told_when_a_new_member_restarts() {
+    let mut stage = with_only_new_members(&["n0", "n1"]);
+    stage.greet_as(LinkId(20), "n0", WORKER, listing_two(caught_up_in(RUN, 1)));
+    stage.greet_as(RESTARTED, "n1", WORKER, listing_two(Voter::default()));
+    stage.answer_polls(&[W0, W1, W2, LinkId(20), RESTARTED]);
+    assert!(is_caught_up(&stage, RESTARTED) && restarts_told_to(&stage, W0).iter().any(|it| it.0 == "n1"));
+}
+
+/// A master that hears all three voters, in whose place an operator has put these.
+fn with_only_new_members(names: &[&str]) -> Stage {
+    let mut record = record();
+    record.state.roster.members = Membership::new(names.iter().copied()).unwrap();
+    let mut stage = Stage::start(config(3), Some(record), AnyLedger { is_shared: false });
+    (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+    stage
+}
+
+#[test]
+fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered() {
+    for (is_confirmed, call, leads) in
+        [(true, answered(), true), (true, silent_standby(), false), (false, answered(), false)]
+    {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        for &link in &[W0, W1][..1 + usize::from(is_confirmed)] {
+            stage.say(link, &stage.having_saved(link));
+        }
+        assert_eq!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))), is_confirmed);
+        [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+        stage.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+        stage.report_roll_call(&[RESTARTED], call);
+        stage.answer_polls(&[RESTARTED]);
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
 /// A master that knows that only `w0` was kept, and the state in its record.
 fn away_from_the_kept_one() -> (Stage, JobState) {
     let mut stage = left_with_one();
@@ -468,12 +517,24 @@ fn workers_that_are_added_back_elect_no_second_master() {
     }
 }
 
+/// Its record may be an old one, and `w0` have released more since.
+#[test]
+fn not_even_the_only_master_adds_workers_back_unforced_while_it_lacks_the_kept_one() {
+    let (mut stage, _) = away_from_the_kept_one();
+    greet_the_removed(&mut stage, false);
+    stage.answer_polls(&[W1, W2]);
+    stage.say(OPERATOR, &change(&["w1", "w2"], &[], false));
+    assert!(
+        stage.orders_to(OPERATOR).any(|it| matches!(it, Order::Refused(line) if line.contains("--force")))
+    );
+}
+
 #[test]
 fn workers_that_are_added_back_in_place_of_a_lost_one_are_not_overruled_when_it_returns() {
     for has_standbys in [true, false] {
         let (mut stage, mut further) = away_from_the_kept_one();
         greet_the_removed(&mut stage, has_standbys);
-        stage.say(OPERATOR, &change(&["w1", "w2"], &[], has_standbys));
+        stage.say(OPERATOR, &change(&["w1", "w2"], &[], true));
         stage.answer_polls(&[W1, W2]);
         [W1, W2].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
         assert!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))));

@@ -443,7 +443,8 @@ impl Master {
         known.retain(|name, _| self.has_or_will_have_a_vote(name));
         self.election.restarts = known;
         let round = RoundId(self.record.term, self.election.incarnation, round);
-        let voters = self.workers.iter().filter(|(_, slot)| slot.told.welcome && slot.rights.is_voter);
+        let counts = |slot: &WorkerSlot| slot.rights.is_voter || slot.rights.is_required;
+        let voters = self.workers.iter().filter(|(_, slot)| slot.told.welcome && counts(slot));
         if !voters.clone().any(|(_, slot)| slot.votes.is_caught_up()) {
             self.election.fresh_start = Some(FreshStart(round, self.record.state.roster.run));
             return Vec::new();

@@ -67,9 +67,7 @@ impl Electorate {
         witness: Witness,
     ) -> bool {
         // Those that an operator has left may be a quorum elsewhere, so those removed are none without one of them.
-        let has_a_kept_one = workers
-            .clone()
-            .any(|slot| slot.rights.is_required && (!slot.rights.is_voter || witness.vouches_for(slot)));
+        let has_a_kept_one = workers.clone().any(|slot| slot.rights.is_required && witness.vouches_for(slot));
         if has_a_kept_one && self.is_majority(workers.clone(), witness) {
             return true;
         }

@@ -29,6 +29,10 @@ pub struct Record {
     /// At most one for each run, the latest last.
     #[serde(default)]
     pub voided: Vec<Voided>,
+    /// The last roster to leave under half of the voters that a quorum has saved: the serial then, and its digest.
+    /// To lose this costs only an operator's word.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_minority: Option<(u64, u64)>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
@@ -54,8 +58,20 @@ pub trait Ledger {
 impl Record {
     /// With no figures and no events.
     pub fn new(term: Term, state: JobState) -> Self {
-        let (is_in_doubt, sealed_under, voided, link, corpus, epochs, events) = Default::default();
-        Self { term, state, is_in_doubt, sealed_under, voided, link, corpus, epochs, events }
+        let (is_in_doubt, sealed_under, voided, confirmed_minority) = Default::default();
+        let (link, corpus, epochs, events) = Default::default();
+        Self {
+            term,
+            state,
+            is_in_doubt,
+            sealed_under,
+            voided,
+            confirmed_minority,
+            link,
+            corpus,
+            epochs,
+            events,
+        }
     }
 
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
@@ -87,6 +103,14 @@ impl Record {
         self.voided.retain(|known| known.0 != voided.0);
         self.voided.push(voided);
         self.voided.drain(..self.voided.len().saturating_sub(KEPT_RUNS));
+    }
+
+    pub(super) fn confirm_minority(&mut self) {
+        self.confirmed_minority = Some((self.state.serial(), self.state.roster.digest()));
+    }
+
+    pub(super) fn is_minority_confirmed(&self) -> bool {
+        self.confirmed_minority.is_some_and(|it| it == (self.state.serial(), self.state.roster.digest()))
     }
 
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {

@@ -151,16 +151,13 @@ impl Master {
             && calls.any(|call| Some(call.masters) == most && call.silent.is_none())
     }
 
-    /// If so, a master's answer settles nothing: they may come to it a moment later.
+    /// If so, a master's answer settles nothing: they may come to it a moment later. They elect nobody once they
+    /// know that they were removed.
     fn majority_may_be_elsewhere(&self, now: Time) -> bool {
         let heard = self.workers.values().filter(|slot| slot.rights.is_voter && slot.is_live(now)).count();
-        self.witness() == Witness::Workers && heard * 2 < self.electorate.voters().len()
-    }
-
-    /// Whether workers are here, and none of them lists another master.
-    pub(super) fn is_the_only_master(&self, now: Time) -> bool {
-        let mut live = self.workers.values().filter(|slot| slot.is_live(now)).peekable();
-        live.peek().is_some() && live.all(|slot| !slot.votes.knows_other_masters)
+        self.witness() == Witness::Workers
+            && heard * 2 < self.electorate.voters().len()
+            && !self.record.is_minority_confirmed()
     }
 
     fn master_ahead(&self, now: Time) -> Option<(String, Time)> {

@@ -92,16 +92,16 @@ impl Master {
                 ));
             }
             // The few that an operator has left are a quorum by themselves. Whoever is added to them would let those
-            // who were removed be another.
+            // who were removed be another. Even the only master cannot tell, since its record may be an old one.
             if self.electorate.kept_against_half().is_le()
                 && !after.required().is_subset(self.electorate.required())
                 && self.witness() == Witness::Workers
                 && !self.hears_quorum(now)
             {
-                if !force && !self.is_the_only_master(now) {
+                if !force {
                     return Err(format!(
-                        "the job may go on at another master with {}; ask that one, or bring them here; or, once \
-                         they or the other masters are stopped, repeat this with --force",
+                        "the job may have gone on with {}; ask the master that they follow, or bring them here; \
+                         or, once they are stopped for good, repeat this with --force",
                         some_of(self.electorate.required().iter())
                     ));
                 }
@@ -251,6 +251,10 @@ impl Master {
                 None => {
                     // Those that are left need the others no longer, since a quorum knows of their removal.
                     self.clear_workers(true);
+                    if self.electorate.kept_against_half().is_lt() {
+                        self.record.confirm_minority();
+                        self.save(out);
+                    }
                     self.send_status(now, link, out);
                 }
             }
