@@ -176,6 +176,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master did not outlive its disk's faults](bug-a-masters-disk.md)
 - [A master exited if its disk had no room for its folder](bug-no-room-for-a-masters-folder.md)
 - [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
+- [A restarted node stayed with another job's master](bug-a-node-stayed-with-another-job.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 

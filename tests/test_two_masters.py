@@ -759,3 +759,15 @@ def test_a_release_that_no_worker_could_save_outlives_the_masters_record(up, dis
             cluster.restart(name)
         wait_until(lambda: status_of(cluster, "m0").get("leads"), "the replacement leads")
         assert cluster.status()["epoch"] == 1
+
+
+def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, corpus):
+    cluster = up(3, "--seed", 1)
+    cluster.epoch(0)
+    other = describe_second_master(cluster)
+    set_flag(cluster, "m1", "--seed", 2)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the other job's master answers")
+    set_flag(cluster, "r0", "--master", f"{other},{flag(cluster, 'm0', '--listen')}")
+    restart(cluster, "r0")
+    assert_whole(cluster.epoch(9), corpus)

@@ -134,10 +134,12 @@ impl Search {
     }
 
     /// Whether to leave the present master for one that stands like this.
-    pub fn prefers(&mut self, now: Time, other: &Standing) -> bool {
-        let Some((present, since)) = self.present.filter(|(present, _)| present.job == other.job) else {
-            return false;
-        };
+    pub fn prefers(&mut self, now: Time, other: &Standing, has_a_job: bool) -> bool {
+        let Some((present, since)) = self.present else { return false };
+        // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs.
+        if present.job != other.job {
+            return !has_a_job && other.has_quorum && !present.has_quorum && now >= since + GATHERED_AFTER;
+        }
         if other.is_standby || other.ballot.master == present.ballot.master {
             return false;
         }
@@ -224,6 +226,16 @@ mod tests {
             search.note_answer(ms(1), 0, Standing { has_heard_of_another, ..standing(false) });
             assert_eq!(search.roll_call(ms(2), &addresses(), 1).unwrap().is_first, !has_heard_of_another);
         }
+    }
+
+    #[test]
+    fn a_node_with_no_job_leaves_a_master_that_gets_no_quorum_for_one_of_another_job_that_has_one() {
+        let other = |has_quorum| Standing { job: JobId([1; 16]), ..standing(has_quorum) };
+        let prefers = |now, has_quorum, has_a_job| probing(false).prefers(now, &other(has_quorum), has_a_job);
+        assert!(prefers(GATHERED_AFTER, true, false));
+        assert!(!prefers(ms(1000), true, false));
+        assert!(!prefers(GATHERED_AFTER, false, false));
+        assert!(!prefers(GATHERED_AFTER, true, true));
     }
 
     #[test]
