@@ -296,6 +296,8 @@ def main():
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--samples", type=int, default=401)
     parser.add_argument("--churn", nargs="*", choices=MISHAPS, help="what to restart or replace; alone, all")
+    # Soaks elections and the record in etcd too; it is coverage, and no gain was measured. Off, since it
+    # needs an etcd. Turn it on after a change to either. See journal/a-month-in-minutes.md.
     parser.add_argument("--etcd", action="store_true", help="two masters, elected through a real etcd")
     parser.add_argument("--torch", choices=["persistent", "forked"], help="w0 has such DataLoader workers")
     parser.add_argument("--job", default="", help="more flags for `reshuffle up`")

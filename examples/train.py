@@ -68,6 +68,9 @@ def main():
     parser.add_argument("digits", type=Path, help="the folder that examples/digits.py wrote")
     parser.add_argument("--checkpoint", type=Path, required=True, help="a file that all machines can read")
     parser.add_argument("--epochs", type=int, default=6)
+    # After losing one of 32 machines half-way, the rest of an epoch took 0.99 slices of the link, and a redo
+    # 9.8. Off, since it makes `set_epoch` collective. Turn it on if the machines may change. See
+    # journal/elastic-resume.md.
     parser.add_argument("--elastic", action="store_true", help="train on whichever machines torchrun has")
     parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
     options = parser.parse_args()

@@ -36,6 +36,9 @@ def parse_args():
     parser.add_argument(
         "--manifest", help="made beforehand by `reshuffle index`, and the same path everywhere"
     )
+    # These two are off, as in the program, since each must be set up first. Give them to measure a job with
+    # TLS (a period of 7.2 s against 6.8 under peers: a cost, and no gain) or with standbys (a takeover in 3.0
+    # to 3.5 s, on one machine). See journal/on-real-machines.md and journal/electing-through-etcd.md.
     parser.add_argument("--credentials", help="[default: no TLS]")
     parser.add_argument("--etcd", metavar="URLS", help="one that is already running; several masters need it")
     for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400)]:
@@ -60,7 +63,11 @@ def parse_args():
         help="trainers read every epoch, over at least this long, and outlast faults"
         " [default: they ask for the next at once, and read only the last]",
     )
+    # Lets the next epoch arrive during training; no gain on separate machines is recorded. Off, since by
+    # default nobody trains. Turn it on with --train-s. See journal/no-gap-by-default.md.
     run.add_argument("--discard", action="store_true", help="they discard each sample once it is read")
+    # Keeps the job at its size through faults; the gain was not measured. Off, since the product leaves that
+    # to an operator. Turn it on if faults outlast --evict-after. See journal/on-real-machines.md.
     run.add_argument("--readmit", action="store_true", help="add an evicted worker again once it is back")
     run.add_argument("--patience-s", type=float, default=900, help="an epoch that takes longer ends the run")
     run.add_argument("--skew-s", type=float, default=0.1, help="how far the machines' clocks may differ")

@@ -66,6 +66,9 @@ def checkpoint(
     trained: int | Mapping[str, int],
     *,
     after: str | None = None,
+    # Keeps DDP from hanging on a rank with no sample left; the gain was not measured. Off, since it repeats
+    # samples. Turn it on if every rank must take each step, as `tail="pad"` does. See "Padding" in
+    # journal/elastic-resume.md.
     pad: bool = False,
     job: str | None = None,
 ) -> str:

@@ -25,6 +25,9 @@ _MDS_DTYPES = {
 }
 
 
+# `allow_unsafe_types` makes pickled columns readable; the gain was not measured. Off, since whoever wrote the
+# corpus could run code in the trainer. Turn it on only for an MDS corpus with such columns that you trust. No
+# journal entry discusses it; see docs/corpora.md.
 def row(sample: bytes, *, allow_unsafe_types: bool = False) -> dict[str, Any]:
     """The columns of a row: `{"text": "...", "label": 3}`.
 

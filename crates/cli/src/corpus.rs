@@ -26,9 +26,15 @@ pub struct SelectionFlags {
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
     /// Hold out files and folders that match as the validation split, which trainers read apart; may be repeated
+    // Saves a second job for the split, which crosses the link once; the time gained was not measured. Off,
+    // since only the user can say which files are held out. Give it if trainers validate on files of the
+    // corpus. See journal/a-validation-split.md.
     #[arg(long, value_name = "GLOB")]
     validation: Vec<String>,
     /// Train on files and folders that match, though they are named like held-out or hidden ones; may be repeated
+    // Admits files that are refused or skipped for their names; the gain was not measured. Off, since
+    // held-out data would be trained on unnoticed. Give it where such a name misleads. See
+    // journal/bug-held-out-data-was-trained-on.md.
     #[arg(long, value_name = "GLOB")]
     train_on: Vec<String>,
     /// The columns that rows keep, separated by commas [default: all]
@@ -41,10 +47,16 @@ pub struct SelectionFlags {
     #[arg(long, value_name = "BYTES", requires = "window")]
     token_bytes: Option<NonZeroU32>,
     /// 0.1.0 goes on with a job that 0.1.0 began, on a corpus that is now refused or gives other samples
+    // `0.1.0` keeps an old job's samples and slices; the gain was not measured. Off, since it also keeps that
+    // release's mistakes, such as training on held-out data. Give it only to finish such a job. See
+    // journal/bug-held-out-data-was-trained-on.md.
     #[arg(long, value_name = "RELEASE", default_value = "current")]
     corpus_rules: Rules,
     /// Where senders unpack rows and compressed shards. A master that is given it stages as it indexes, for a
     /// sender on its machine [default: in the job's folder under `up` and `bench`, else in the user's cache]
+    // A master that stages saves a second read of the storage: staged while indexing, it was read 1.000 times
+    // in all. Off in a master, which on a machine of its own has no room for the copy. Give it to one that
+    // shares its machine with a sender. See journal/rows-that-stay-compressed.md.
     #[arg(long, value_name = "DIR")]
     staging: Option<PathBuf>,
 }

@@ -33,24 +33,39 @@ pub struct JobFlags {
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     pub seed: u64,
     /// ring, lookahead, structured or uncoded [default: a resumed job's own; else ring, or lookahead under peers]
+    // `lookahead` gives independent shuffles, which `ring` only comes near (journal/lanes-and-statistics.md).
+    // Off except under peers, since its period was 15.4 s against 11.6 (docs/benchmarks.md). Choose it if
+    // your method needs independent epochs. `structured` (38.6 s; journal/the-structured-cover.md) and
+    // `uncoded` (72.5 s) give the same shuffles more slowly, and serve for comparison.
     #[arg(long)]
     pub scheme: Option<SchemeKind>,
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
     pub spare: f64,
     /// Take a --spare that the disks cannot hold, as for a job that began with it elsewhere
+    // Lets a job keep its slices, which the spare fixes, on smaller disks; the gain was not measured. Off,
+    // since a new job that is refused would cost over half of uncoded, where a spare that fits would not.
+    // Turn it on for a job that began on other machines. See journal/bug-a-spare-above-the-disk.md.
     #[arg(long)]
     pub keep_spare: bool,
     /// How the stream reaches the workers
     #[arg(long, value_enum, default_value_t = Transport::Relay)]
     pub transport: Transport,
     /// Cap on the shared link, such as 800Mbit [default: none]
+    // Leaves the rest of the link to others; the gain was not measured. Off, since only the user knows the
+    // link. Set it on a link that is shared, and always under multicast (docs/multicast.md). No journal entry
+    // weighs the default; journal/a-slow-relay.md has how relays divide the cap.
     #[arg(long, value_parser = units::bits_per_second, allow_hyphen_values = true)]
     pub rate: Option<u64>,
     /// With --transport peers, a cap on what each worker sends to the others, and on what it receives [default: none]
+    // Leaves room for gradients; that gain was not measured. Off, since it slows the exchange: at 80 Mbit/s,
+    // slices of 300 MB took 22 s in place of 0.25. Set it if training shares the workers' ports. See
+    // journal/peers.md.
     #[arg(long, value_name = "RATE", value_parser = units::bits_per_second, allow_hyphen_values = true)]
     pub peer_rate: Option<u64>,
     /// Fraction of frames to drop on purpose, for each receiver apart
+    // This and --loss-for gain a job nothing, and so are off: 1% of loss cost 1.037 times the link's bytes.
+    // Turn them on only to test or forecast repair. See journal/parity-against-resending.md.
     #[arg(long, default_value_t = 0.0, value_parser = loss, allow_negative_numbers = true)]
     pub loss: f64,
     /// Mean length of a run of dropped frames; 1 drops them independently
@@ -60,6 +75,9 @@ pub struct JobFlags {
     #[arg(long, value_name = "NAME=LOSS", value_parser = worker_loss)]
     pub loss_for: Vec<(String, f64)>,
     /// How lost frames are made good: parity or resend
+    // `resend` saves CPU and memory: where cores set the pace, a period of 2.0 s against 2.5, and 25 MB a
+    // worker against 47. Off, since at 1% loss it sent 1.061 times the bytes, and parity 1.022. Choose it if
+    // the cores and not the link are the limit. See journal/parity-against-resending.md.
     #[arg(long, default_value = "parity", value_parser = repair)]
     pub repair: RepairMode,
     /// Remove a worker from the membership once it has been silent this long
@@ -75,8 +93,14 @@ pub enum Transport {
     /// Relays copy each packet to its receivers, over any network
     Relay,
     /// The switches do, by IP multicast, and no relay runs
+    // Saves the relays' machines, at about their speed: a period of 11.7 s against 11.6 (docs/benchmarks.md).
+    // Off, since it needs switches that carry multicast, and has run on no real one. Choose it once
+    // `check-network` passes. See journal/multicast.md and journal/multicast-reviewed.md.
     Multicast,
     /// Senders send the corpus once, and then workers pass samples on to each other. No relay runs
+    // On 240 machines an epoch put 4.1 MB on the link, where `ring` over relays put 38 GB
+    // (docs/benchmarks.md). Off except under `run`, since workers must reach each other without crossing that
+    // link. Choose it wherever they do. See journal/peers.md.
     Peers,
 }
 
@@ -254,6 +278,8 @@ pub struct NodeFlags {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub relays: u8,
     /// One leads and the others stand by; more than one needs --etcd
+    // Standbys are off, since they need etcd: `EtcdFlag` has the gain and when to use them. See
+    // journal/electing-through-etcd.md.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub masters: u8,
     #[command(flatten)]
@@ -273,6 +299,10 @@ pub struct DiskFlags {
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
+    // Gives one worker a budget that follows its slice as members come and go; the gain was not measured.
+    // Off, since a worker with less than the job's spare is sent more plain. Set it where disks are unlike.
+    // No journal entry is about it (see docs/sizing.md), but journal/bug-a-spare-above-the-disk.md has what a
+    // small disk costs.
     #[arg(long, value_name = "SLICES", value_parser = spare, allow_negative_numbers = true)]
     #[arg(conflicts_with = "disk")]
     own_spare: Option<f64>,
@@ -298,6 +328,9 @@ impl DiskFlags {
 pub struct EtcdFlag {
     /// Elect the master and keep the job record in this etcd: its members' URLs, separated by commas.
     /// ETCDCTL_CACERT, ETCDCTL_CERT, ETCDCTL_KEY and ETCDCTL_USER work as they do for etcdctl
+    // A standby took over 3.0 to 3.5 s after the leader was killed, with the whole record. Off, since it
+    // takes an etcd, and no epoch is released while that is down. Turn it on, with several masters, if a
+    // master's machine may not come back. See journal/electing-through-etcd.md.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     etcd: Vec<String>,
 }
@@ -313,6 +346,9 @@ impl EtcdFlag {
 pub struct MetricsFlag {
     /// Serve /metrics and /health here. A master's cover the whole job [default: 127.0.0.1:7401 for a master,
     /// a free port for the master of `up`, and none for other nodes]
+    // Gives a node health and metrics of its own; the gain was not measured. Off except in masters, whose
+    // page covers the job: it cost a worker a thread, and 10,308 KiB in place of 9,816. Turn it on to probe
+    // single nodes. See journal/metrics-from-the-loop-itself.md.
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub metrics: Option<String>,
 }

@@ -77,7 +77,13 @@ class Dataset(WorkerDataset[T]):
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
         discard: bool = True,
+        # Going from 32 machines to 31 half-way, the rest of the epoch took 0.99 slices of the link, where a
+        # redo took 9.8 and trained on half of the samples twice. Off, since it makes `set_epoch` collective.
+        # Turn it on if a run may resume on other machines or ranks. See journal/elastic-resume.md.
         elastic: bool = False,
+        # The first 64 samples came after 5.54 s in place of 63.8 (docs/benchmarks.md). Off, since reads then
+        # wait for the link. Turn it on, in every rank, if the wait for a first epoch or a jump matters.
+        # `Worker.epoch` has the conditions. See journal/an-early-start.md.
         early_start: bool = False,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,

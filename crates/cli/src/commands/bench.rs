@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     train_spread: f64,
     /// Trainers discard each sample once they have read it
+    // The next epoch then arrives during training: 40 workers waited 0.01 s at most, in place of 4.29 to
+    // 4.43, before slices were read back at each release. Off, since by default these trainers do not train.
+    // Turn it on with --train-s to act as the PyTorch dataset does. See
+    // journal/forecasting-a-network-and-idle-time.md for the figures, and journal/no-gap-by-default.md.
     #[arg(long)]
     discard: bool,
     /// Keep the job's folder here; one on tmpfs, such as /dev/shm/run, takes the disk out of the measurement

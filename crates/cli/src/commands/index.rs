@@ -21,6 +21,9 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     manifest: Option<PathBuf>,
     /// Make only the manifest, where no sender will run on this machine
+    // Saves the room for a copy of the corpus, which for text is about 1.4 times its zstd Parquet
+    // (docs/corpora.md); the time gained was not measured. Off, since a sender here would read the storage
+    // again. Turn it on where none will run. See "Staging" in journal/rows-that-stay-compressed.md.
     #[arg(long)]
     no_staging: bool,
     #[command(flatten)]

@@ -23,6 +23,10 @@ pub struct FollowerFlags {
     #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
     masters: Vec<String>,
     /// Wait for the master, rather than exit, if what answers there has other credentials or is another user's
+    // A stranger on a dead master's port then cannot stop a node that starts; the gain was not measured. Off,
+    // so that wrong credentials are an error and not a warning each minute. Turn it on under a supervisor
+    // that takes that exit as final, as the systemd units do. See
+    // journal/bug-stranger-stopped-a-restarted-node.md.
     #[arg(long)]
     keep_trying: bool,
     #[command(flatten)]

@@ -37,6 +37,9 @@ pub struct Args {
     #[command(flatten)]
     disk: DiskFlags,
     /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
+    // Lets the worker run as a user of its own; the gain was not measured. Off, since the whole group can
+    // then read samples and ask for epochs. Turn it on if trainers run as another user. No journal entry
+    // discusses it; see docs/security.md.
     #[arg(long)]
     allow_group: bool,
     /// The interface for multicast and peers [default: the one over which the master is reached]

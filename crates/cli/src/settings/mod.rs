@@ -27,6 +27,9 @@ pub struct SettingsFlags {
     #[arg(long, global = true, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Take no settings from the environment or from a file
+    // Keeps a stray variable from changing a command; the gain was not measured. Off, so that settings apply.
+    // Turn it on in a line that must mean the same in any shell, as `up` does for its nodes. See
+    // journal/settings-become-flags.md.
     #[arg(long, global = true, conflicts_with = "config")]
     flags_only: bool,
 }

@@ -19,10 +19,14 @@ const EQUALLY_FAST: f64 = 1.05;
 #[command(next_help_heading = "Network (the shared link's rate is --rate)")]
 pub struct NetworkFlags {
     /// The switches carry IP multicast from the senders to the workers; `reshuffle check-network` tells
+    // This and the next let `plan` recommend that transport; they change no job, so no gain was measured.
+    // Off, since `plan` cannot see the network, and would otherwise recommend `peers` to everybody. Turn each
+    // on if it is true of yours. See journal/forecasting-a-network-and-idle-time.md.
     #[arg(long)]
     can_multicast: bool,
     /// Workers can connect to each other without crossing the shared link. If that is slower than their ports,
     /// give --peer-rate
+    // Off by default, as explained at `can_multicast`.
     #[arg(long)]
     can_reach_peers: bool,
     /// What each worker's network port carries [default: as much as the shared link]

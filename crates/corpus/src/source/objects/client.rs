@@ -142,6 +142,9 @@ fn settings<Key: FromStr>(
     is_endpoint: impl Fn(&Key) -> bool,
     mut options: ClientOptions,
 ) -> Result<(Vec<(Key, String)>, ClientOptions), String> {
+    // object_store's own switches pass through here. AWS_SKIP_SIGNATURE and its GOOGLE_ and AZURE_ twins read
+    // a bucket with no keys; the gain was not measured. Off, since a private bucket refuses that. Set one for
+    // public data. No journal entry discusses them; see docs/corpora.md.
     let mut settings = Vec::new();
     for (name, value) in env::vars_os() {
         let (Some(name), Some(value)) = (name.to_str(), value.to_str()) else { continue };
