@@ -1,5 +1,6 @@
 """`reshuffle run` on one launch: its nodes, its command, and its folder."""
 
+import json
 import os
 import re
 import shutil
@@ -292,6 +293,29 @@ def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site,
     changed = run("--seed", "1", "--new-job", corpus=corpus | write_corpus(tmp_path / "corpus", samples=120))
     finish(changed)
     assert "replacing the data of an earlier job" in changed[0].log.read_text()
+
+
+@pytest.mark.parametrize("others_flags", [("--seed", 1), ("--scheme", "ring")])
+def test_each_of_two_experiments_under_one_dir_finds_its_own_folder_again(
+    site, corpus, tmp_path, others_flags
+):
+    def record_in(folder):
+        status = json.loads(subprocess.check_output(["reshuffle", "status", tmp_path / folder, "--json"]))
+        return [figures["epoch"] for figures in status["epochs"]]
+
+    def go_on(epoch):
+        train(machines := site.launch("a"), epoch, corpus)
+        finish(machines)
+
+    train(other := site.launch("a", *others_flags), 3, corpus)
+    site.new_port()
+    go_on(5)
+    finish(other)
+    go_on(6)
+    assert (record_in("a/run-0"), record_in("a/run-1")) == ([3], [5, 6])
+    shutil.rmtree(tmp_path / "a/run-0")
+    go_on(7)
+    assert record_in("a/run-1") == [5, 6, 7]
 
 
 def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(site, corpus, tmp_path):

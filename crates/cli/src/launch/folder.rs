@@ -10,6 +10,8 @@
 //! A second `run` on the same machine takes `DIR/run-1`, and so on.
 
 use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
     env,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
@@ -26,6 +28,7 @@ use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::access::Role;
 
 use super::{
+    job::Request,
     rendezvous::protocol::{Job, LastLaunch, Origin, Standing},
     wait::Wait,
 };
@@ -51,19 +54,27 @@ pub struct MachineFolder {
 }
 
 impl MachineFolder {
-    /// Takes the first folder under `root` that neither another `run` nor any node holds. Of several, it prefers
-    /// the one that this rank had last.
-    pub fn claim(root: Option<&Path>, rank: Option<u32>) -> Result<Self> {
+    /// Takes a folder under `root` that neither another `run` nor any node holds. Of several, it prefers those of the
+    /// job that is asked for, then those that this rank had last, and then the first.
+    pub(super) fn claim(root: Option<&Path>, request: &Request, rank: Option<u32>) -> Result<Self> {
         let mode = if root.is_some() { 0o755 } else { 0o700 };
         let root = std::path::absolute(root.map_or_else(default_root, Path::to_owned))?;
         create_folder(&root, mode).map_err(|error| {
             anyhow!("cannot use {}: {error}; give --dir a folder that you can write to", root.display())
         })?;
         let numbered = |number| root.join(format!("run-{number}"));
-        let paths = || (0..).map(numbered).filter(|path| !belongs_to_another_user(path));
-        let was_ours = |path: &PathBuf| read_last_launch(path).is_some_and(|last| last.rank == rank);
+        let names = fs::read_dir(&root).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let numbers = names.filter_map(|name| name.to_str()?.strip_prefix("run-")?.parse::<u32>().ok());
+        let with_merit = |number| {
+            // The worker's folder is left out, since to read it would lock out whoever is claiming it.
+            let last = recall(&numbered(number), || None)?;
+            let merit = (request.likeness(last.job, last.origin.as_ref()), last.rank == rank);
+            (merit != (None, false)).then_some((Reverse(merit), number))
+        };
+        let preferred: BTreeSet<_> = numbers.filter_map(with_merit).collect();
+        let paths = preferred.into_iter().map(|(_, number)| number).chain(0..).map(numbered);
         let mut held: Option<PathBuf> = None;
-        for path in paths().take_while(|path| path.exists()).filter(was_ours).chain(paths()) {
+        for path in paths.filter(|path| !belongs_to_another_user(path)) {
             match Self::claim_exactly(&path) {
                 Ok(folder) => {
                     if let (Some(held), None) = (held, folder.last_launch()) {
@@ -103,7 +114,7 @@ impl MachineFolder {
             unless_missing(fs::remove_file(earlier))?;
         }
         folder.link_socket()?;
-        folder.last = folder.recall();
+        folder.last = recall(path, || folder.workers_disk());
         Ok(folder)
     }
 
@@ -139,36 +150,6 @@ impl MachineFolder {
 
     pub fn last_launch(&self) -> Option<&LastLaunch> {
         self.last.as_ref()
-    }
-
-    /// The last launch. The nodes' own records say most of it too, and stand in where its file is damaged, or is of
-    /// 0.1.0 and has no origin.
-    fn recall(&self) -> Option<LastLaunch> {
-        let written = read_last_launch(&self.path);
-        if written.as_ref().is_some_and(|last| last.origin.is_some()) {
-            return written;
-        }
-        let disk = self.workers_disk();
-        let name = disk.as_ref().and_then(|disk| Some(Header::read(disk).ok()??.worker));
-        let workers = disk.and_then(|disk| Some((JobRecord::read(&disk).ok()??.state, None)));
-        let masters = FileLedger::read(&self.node_dir(Role::Master)).ok().flatten();
-        let masters = masters.map(|record| (record.state, Some(Origin::corpus_of(&record.corpus))));
-        let Some((state, corpus)) = masters.or(workers) else { return written };
-        let origin = Some(Origin { seed: state.spec.seed, spare: state.spec.spare, corpus, typed: None });
-        let last = written.unwrap_or_else(|| LastLaunch {
-            id: state.roster.launch.id,
-            job: Job { id: state.spec.id(), scheme: state.spec.scheme },
-            worker: name.unwrap_or_else(|| state.roster.members.names()[0].clone()),
-            members: state.roster.members,
-            rank: None,
-            origin: None,
-            masters: Vec::new(),
-            evicts: false,
-            may_go_on: false,
-            has_etcd: false,
-            follows: Vec::new(),
-        });
-        Some(LastLaunch { origin, ..last })
     }
 
     fn workers_disk(&self) -> Option<FolderDisk> {
@@ -280,6 +261,36 @@ impl MachineFolder {
 /// It keeps its old name until a launch begins, so that one which is refused leaves the way back open.
 fn lock_in(path: &Path) -> PathBuf {
     Some(path.join(OLD_LOCK)).filter(|old| old.exists()).unwrap_or_else(|| path.join(LOCK))
+}
+
+/// The last launch. The nodes' own records say most of it too, and stand in where its file is damaged, or is of
+/// 0.1.0 and has no origin.
+fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Option<LastLaunch> {
+    let written = read_last_launch(path);
+    if written.as_ref().is_some_and(|last| last.origin.is_some()) {
+        return written;
+    }
+    let disk = workers_disk();
+    let name = disk.as_ref().and_then(|disk| Some(Header::read(disk).ok()??.worker));
+    let workers = disk.and_then(|disk| Some((JobRecord::read(&disk).ok()??.state, None)));
+    let masters = FileLedger::read(&path.join(Role::Master.name())).ok().flatten();
+    let masters = masters.map(|record| (record.state, Some(Origin::corpus_of(&record.corpus))));
+    let Some((state, corpus)) = masters.or(workers) else { return written };
+    let origin = Some(Origin { seed: state.spec.seed, spare: state.spec.spare, corpus, typed: None });
+    let last = written.unwrap_or_else(|| LastLaunch {
+        id: state.roster.launch.id,
+        job: Job { id: state.spec.id(), scheme: state.spec.scheme },
+        worker: name.unwrap_or_else(|| state.roster.members.names()[0].clone()),
+        members: state.roster.members,
+        rank: None,
+        origin: None,
+        masters: Vec::new(),
+        evicts: false,
+        may_go_on: false,
+        has_etcd: false,
+        follows: Vec::new(),
+    });
+    Some(LastLaunch { origin, ..last })
 }
 
 fn read_last_launch(path: &Path) -> Option<LastLaunch> {

@@ -1,15 +1,27 @@
 //! Which job a launch is, given what the user typed and what the machines' folders hold.
 
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
+
 use anyhow::{Result, bail};
+use reshuffle_corpus::Location;
 use reshuffle_plan::SchemeKind;
 use reshuffle_wire::status::CorpusPaths;
 
-use super::rendezvous::protocol::{EarlierJob, Job, Origin};
+use super::{
+    LaunchFlags,
+    rendezvous::protocol::{EarlierJob, Job, Origin},
+};
+use crate::corpus::CorpusSpec;
 
 /// What the user has asked for.
 pub struct Request {
     pub origin: Origin,
     pub scheme: Option<SchemeKind>,
+    /// The scheme of a job that this line begins.
+    pub new_scheme: SchemeKind,
     /// `--new-job`
     pub accepts_changes: bool,
 }
@@ -20,7 +32,35 @@ impl Origin {
     }
 }
 
+/// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
+fn as_typed(mut corpus: CorpusSpec, location: &Location) -> String {
+    if let Location::Folder(path) = location {
+        let here = env::current_dir().unwrap_or_default();
+        let shells =
+            env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == here));
+        corpus.location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
+    }
+    Origin::corpus_of(&corpus.to_record(Path::new("")))
+}
+
 impl Request {
+    pub fn of(args: &LaunchFlags) -> Self {
+        let (job, corpus) = (&args.job, args.selection.of(&args.corpus));
+        let origin = Origin {
+            seed: job.seed,
+            spare: job.spare,
+            corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
+            typed: Some(as_typed(corpus, &args.corpus)),
+        };
+        Self { origin, scheme: job.scheme, new_scheme: job.scheme(), accepts_changes: args.new_job }
+    }
+
+    /// Orders jobs by how likely it is that this line began them. Absent, and so least, if it cannot have.
+    pub fn likeness(&self, job: Job, origin: Option<&Origin>) -> Option<[bool; 3]> {
+        let (ours, theirs) = (&self.origin, origin.filter(|_| self.is_for(job, origin))?);
+        Some([theirs.typed == ours.typed, theirs.corpus == ours.corpus, job.scheme == self.new_scheme])
+    }
+
     /// Whether this may be the line that began that job.
     pub fn is_for(&self, job: Job, origin: Option<&Origin>) -> bool {
         let ours = &self.origin;
@@ -95,7 +135,8 @@ mod tests {
     /// On version 1 of the corpus `c`, with four machines, and lookahead by default.
     fn identify(accepts_changes: bool, held: &[(Job, Option<&str>, usize)]) -> Result<Job, String> {
         let earlier = |&(job, corpus, machines)| EarlierJob { job, origin: Some(origin(corpus)), machines };
-        let request = Request { origin: origin(Some("c")), scheme: None, accepts_changes };
+        let request =
+            Request { origin: origin(Some("c")), scheme: None, new_scheme: Lookahead, accepts_changes };
         let under = |scheme: Option<_>| job(1, scheme.unwrap_or(Lookahead));
         request.identify(under, &Vec::from_iter(held.iter().map(earlier)), 4).map_err(|it| it.to_string())
     }

@@ -38,14 +38,12 @@ use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     os::unix::process::CommandExt,
-    path::{Path, PathBuf},
     process::Command,
     sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::Location;
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
@@ -55,7 +53,7 @@ use self::{
     keeper::Signals,
     meeting::Meeting,
     place::Place,
-    rendezvous::protocol::{LastLaunch, Origin, Stage, Start},
+    rendezvous::protocol::{LastLaunch, Stage, Start},
     session::Session,
 };
 use crate::{corpus::CorpusSpec, host, logging};
@@ -84,7 +82,7 @@ impl Launch {
         if let Some(dir) = &args.dir {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
-        let folder = MachineFolder::claim(args.dir.as_deref(), place.rank)?;
+        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), place.rank)?;
         let security = args.security.load(&[Role::Worker])?;
         Ok(Self { args, place, folder, security, is_gathering })
     }
@@ -140,27 +138,7 @@ impl Launch {
     }
 
     fn request(&self) -> Request {
-        let (job, corpus) = (&self.args.job, Origin::corpus_of(&self.corpus().to_record(Path::new(""))));
-        let origin = Origin {
-            seed: job.seed,
-            spare: job.spare,
-            corpus: Some(corpus),
-            typed: Some(self.corpus_as_typed()),
-        };
-        Request { origin, scheme: job.scheme, accepts_changes: self.args.new_job }
-    }
-
-    /// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
-    fn corpus_as_typed(&self) -> String {
-        let mut corpus = self.corpus();
-        if let Location::Folder(path) = &self.args.corpus {
-            let here = env::current_dir().unwrap_or_default();
-            let shells = env::var_os("PWD")
-                .map(PathBuf::from)
-                .filter(|it| it.canonicalize().is_ok_and(|it| it == here));
-            corpus.location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
-        }
-        Origin::corpus_of(&corpus.to_record(Path::new("")))
+        Request::of(&self.args)
     }
 
     fn corpus(&self) -> CorpusSpec {
