@@ -161,6 +161,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ### Masters
 
 - [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A start of `up` that failed undid a change of membership](bug-a-failed-start-undid-a-change.md)
 - [A save counted though its disk was gone](bug-a-save-on-a-lost-disk.md)
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
@@ -185,6 +186,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Writes followed another user's links](bug-planted-folders.md)
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
+- [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [A stranger stopped a node that restarted](bug-stranger-stopped-a-restarted-node.md)

@@ -372,6 +372,38 @@ def test_jobs_with_the_same_settings_share_an_etcd_and_each_resumes_its_own(up, 
         assert (history(again), history(second)) == ([5], [0])
 
 
+@pytest.mark.parametrize("original", ["stays", "was moved"])
+def test_a_copy_of_a_folder_is_a_job_of_its_own(up, etcd, corpus, tmp_path, original):
+    def start(run):
+        return Cluster(tmp_path / "corpus", run, 3, "--etcd", etcd.url)
+
+    with up(3, "--etcd", etcd.url) as first:
+        check_epoch(first, corpus, 0)
+    run, copy = first.run, tmp_path / "copy"
+    subprocess.run(["cp", "-a", run, copy], check=True)
+    if original == "was moved":
+        run = run.rename(tmp_path / "moved")
+    with start(copy) as trial:
+        trial.command("members", "remove", "w2")
+        check_epoch(trial, corpus, 7, ["w0", "w1"])
+    with start(run) as again:
+        assert (again.status()["epoch"], again.status()["members"]) == (0, again.workers)
+        check_epoch(again, corpus, 1)
+    with start(copy) as trial:
+        assert (history(trial), trial.status()["members"]) == ([0, 7], ["w0", "w1"])
+
+
+def test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd(up, etcd, corpus, tmp_path):
+    with up(3, "--etcd", etcd.url) as first:
+        check_epoch(first, corpus, 0)
+    subprocess.run(["cp", "-a", first.run, tmp_path / "backup"], check=True)
+    with Cluster(tmp_path / "corpus", first.run, 3, "--etcd", etcd.url) as later:
+        later.command("members", "remove", "w2")
+    shutil.rmtree(first.run)
+    with Cluster(tmp_path / "corpus", tmp_path / "backup", 3, "--etcd", etcd.url) as restored:
+        check_epoch(restored, corpus, 1, ["w0", "w1"])
+
+
 def test_a_long_history_costs_etcd_little_and_is_put_back_after_a_wipe(up, etcd):
     cluster = up(1, "--etcd", etcd.url)
     worker = cluster.connect("w0")

@@ -18,7 +18,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, assert_whole, is_running, peak_memory_bytes, wait_until, write_corpus
 from faults.power import Disks
 
 
@@ -239,6 +239,19 @@ def listening_ports(pid):
             inodes.add(os.readlink(descriptor))
     rows = [row.split() for row in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     return [int(row[1][-4:], 16) for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in inodes]
+
+
+def test_a_change_of_membership_outlives_a_start_that_failed(up, corpus, tmp_path):
+    with up(3) as first:
+        first.command("members", "remove", "w2")
+    (stray := first.run / "workers/w1/notes.txt").touch()
+    with pytest.raises(AssertionError, match="notes"):
+        Cluster(tmp_path / "corpus", first.run, 3)
+    stray.unlink()
+    with Cluster(tmp_path / "corpus", first.run, 3) as again:
+        assert again.status()["members"] == ["w0", "w1"]
+    with Cluster(tmp_path / "corpus", first.run, 4) as larger:
+        assert larger.status()["members"] == larger.workers
 
 
 def test_garbage_on_every_port_harms_nobody(up, corpus):

@@ -162,6 +162,20 @@ def test_a_folder_stands_for_its_own_job_and_not_for_whoever_has_its_port_now(up
     assert running.status()["members"] == ["w0", "w1"]
 
 
+def test_a_copy_of_a_folder_does_not_stand_for_the_job_that_runs_in_the_original(up, tmp_path):
+    running = up(3)
+    running.epoch(0)
+    shutil.copytree(running.run / "masters", tmp_path / "copy/masters")
+    running.epoch(1)
+    original, running.run = running.run, tmp_path / "copy"
+    assert running.status()["epoch"] == 0
+    with pytest.raises(AssertionError, match="no master of"):
+        running.command("members", "remove", "w2")
+    running.run = tmp_path / "link"
+    running.run.symlink_to(original)
+    assert running.command("members", "remove", "w1") == "w0,w2\n"
+
+
 def test_the_report_loads_nothing_and_runs_nothing(long_job):
     page = long_job.command("report", "--output", "-")
     assert len(plots_of(page)) == 4

@@ -1,7 +1,7 @@
 //! The folder of a job that runs on one machine.
 //!
 //! ```text
-//! RUN/cluster.json  manifest  staged/  logs/NAME.log  masters/m0/job.json  workers/w0/
+//! RUN/cluster.json  worker-count  manifest  staged/  logs/NAME.log  masters/m0/job.json  workers/w0/
 //! ```
 
 use std::{
@@ -13,16 +13,19 @@ use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
-use reshuffle_shell::ledger::FileLedger;
+use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
 
-use crate::{corpus::CorpusSpec, host, indexing};
+use crate::{corpus::CorpusSpec, host, indexing, logging};
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
+const ETCD_JOB: &str = "etcd-job";
+const WORKER_COUNT: &str = "worker-count";
 
 pub struct RunFolder {
     pub path: PathBuf,
-    _lock: Folder,
+    /// Holds the lock.
+    handle: Folder,
 }
 
 impl RunFolder {
@@ -41,7 +44,7 @@ impl RunFolder {
             }
             ClaimError::Unusable(error) => unusable(error),
         })?;
-        Ok(Self { path: path.canonicalize().map_err(unusable)?, _lock: lock })
+        Ok(Self { path: path.canonicalize().map_err(unusable)?, handle: lock })
     }
 
     /// Says where `corpus` is staged: in the job's own folder, unless `reshuffle index` has done that work in
@@ -91,15 +94,48 @@ impl RunFolder {
     }
 
     /// The job's name in etcd. It is random, so that no other folder shares it: not even an earlier one at
-    /// the same path.
-    pub fn name_in_etcd(&self) -> Result<String> {
-        let path = self.path.join("etcd-job");
-        if let Some(name) = fs::read_to_string(&path).ok().filter(|name| !name.is_empty()) {
-            return Ok(name);
+    /// the same path. A folder that has been moved or restored keeps it, and a copy beside its original gets another.
+    pub fn name_in_etcd(&self, members: &[String]) -> Result<String> {
+        let name_in =
+            |run: &Path| fs::read_to_string(run.join(ETCD_JOB)).ok().filter(|name| !name.is_empty());
+        let path = host::path_text(&self.path)?;
+        let original_of = |name: &str| {
+            let is_another = |run: &Path| {
+                name_in(run).is_some_and(|its| its == name)
+                    && self.handle.is_at(run).is_ok_and(|is_ours| !is_ours)
+            };
+            Etcd::new(members.to_vec(), name)
+                .and_then(|etcd| etcd.claim_for_folder(&path, |noted| is_another(Path::new(noted))))
+                .map_err(|line| anyhow!("{line}; check etcd, and start again"))
+        };
+        if let Some(name) = name_in(&self.path) {
+            let Some(original) = original_of(&name)? else { return Ok(name) };
+            logging::notice(&format!("{path} is a copy of {original}, and goes on as a job of its own"));
         }
         let name = format!("up-{:016x}", host::random());
-        overwrite(&path, name.as_bytes()).with_context(|| format!("cannot write {}", path.display()))?;
+        original_of(&name)?;
+        self.save(ETCD_JOB, &name)?;
         Ok(name)
+    }
+
+    /// The `--workers` that last set the membership. Operators may have changed that since.
+    pub fn worker_count(&self) -> Option<usize> {
+        fs::read_to_string(self.path.join(WORKER_COUNT)).ok()?.parse().ok()
+    }
+
+    pub fn save_worker_count(&self, count: usize) -> Result<()> {
+        if self.worker_count() == Some(count) {
+            return Ok(());
+        }
+        self.save(WORKER_COUNT, &count.to_string())
+    }
+
+    /// Replaces a small file, whole and durably.
+    fn save(&self, name: &str, text: &str) -> Result<()> {
+        let (path, next) = (self.path.join(name), self.path.join(format!("{name}.next")));
+        self.handle
+            .swap_in(&path, &next, || overwrite(&next, text.as_bytes())?.sync_data())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Absent for a new job. A record that cannot be read is for its master to report.

@@ -33,7 +33,7 @@ pub fn election_args(nodes: &NodeFlags, folder: &RunFolder) -> Result<Vec<String
     if urls.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(vec!["--etcd".into(), urls.join(","), "--etcd-job".into(), folder.name_in_etcd()?])
+    Ok(vec!["--etcd".into(), urls.join(","), "--etcd-job".into(), folder.name_in_etcd(&urls)?])
 }
 
 pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {

@@ -75,7 +75,8 @@ impl Cluster {
         }
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
-        let workers_before = workers_of_last_run(&folder)?;
+        let described = workers_described(&folder)?;
+        let workers_before = folder.worker_count().or(described);
         let job = &job.resuming(folder.recorded_scheme());
         let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
@@ -107,6 +108,10 @@ impl Cluster {
         }
         let corpus_args =
             [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
+        // 0.1.0 kept the number only in `cluster.json`, which goes now.
+        if let Some(count) = workers_before {
+            cluster.folder.save_worker_count(count)?;
+        }
         cluster.start_masters(&corpus_args, job, nodes)?;
         check_workers_folders(&cluster.folder, job.spec(&cluster.manifest).id(), nodes)?;
         for warning in warnings {
@@ -118,9 +123,12 @@ impl Cluster {
             let add = nodes.workers.names().to_vec();
             let remove =
                 voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
+            // If we are stopped now, the membership is that of no number, and the next start sets it.
+            cluster.folder.save_worker_count(0)?;
             // We hold the folder, so no other node of the job runs.
             cluster.change_members(&ToMaster::ChangeMembers { add, remove, force: true })?;
         }
+        cluster.folder.save_worker_count(nodes.workers.names().len())?;
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
             status.leads || voters_and_members(status).any(|name| !nodes.workers.contains(name))
@@ -295,7 +303,7 @@ pub fn announce_when_blocked(masters: Vec<String>, security: Security, run: Stri
 
 /// How many workers the folder's `cluster.json` lists, if it has a readable one. Fails if another version of
 /// the program wrote it.
-fn workers_of_last_run(folder: &RunFolder) -> Result<Option<usize>> {
+fn workers_described(folder: &RunFolder) -> Result<Option<usize>> {
     let path = folder.description();
     let json = fs::read(&path).unwrap_or_default();
     let last: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();

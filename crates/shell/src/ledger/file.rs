@@ -4,6 +4,7 @@ use std::{
     fs::{self, DirEntry},
     io,
     net::SocketAddr,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -78,16 +79,19 @@ impl FileLedger {
 
     /// Writes the master's address in the folder, for commands that are given the folder. Nobody can dial
     /// 0.0.0.0, so this machine's name stands in for it. A second line tells this process from whoever has the port
-    /// after it.
+    /// after it, and a third this folder from its copies.
     pub fn post_address(&self, address: SocketAddr, incarnation: Incarnation) -> io::Result<()> {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
-        let posted = format!("{}\n{incarnation:08x}", named.unwrap_or_else(|| address.to_string()));
+        let (address, folder) = (named.unwrap_or_else(|| address.to_string()), fs::metadata(&self.dir)?);
+        let posted =
+            format!("{address}\n{incarnation:08x}\n{} {} {}", folder.ino(), folder.dev(), host_name());
         // Synced only so that its block outlasts a power cut.
         overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
     }
 
+    /// Absent in a copy of the folder, where that master does not run.
     pub fn posted_address(dir: &Path) -> Option<String> {
-        let posted = posted_line(dir, 0)?;
+        let posted = posted_line(dir, 0).filter(|_| was_posted_in(dir) != Some(false))?;
         // Use loopback for this machine's own name, which need not resolve, least of all in a container.
         let own_port = posted.strip_prefix(&format!("{}:", host_name()));
         Some(own_port.map_or(posted.clone(), |port| format!("127.0.0.1:{port}")))
@@ -116,6 +120,13 @@ impl FileLedger {
 
 fn posted_line(dir: &Path, number: usize) -> Option<String> {
     fs::read_to_string(dir.join(ADDRESS)).ok()?.lines().nth(number).map(Into::into)
+}
+
+fn was_posted_in(dir: &Path) -> Option<bool> {
+    let (line, folder) = (posted_line(dir, 2)?, fs::metadata(dir).ok()?);
+    let [inode, device, host] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else { return None };
+    // A snapshot differs only in its device, but each machine has its own number for a shared file system.
+    Some(inode == folder.ino().to_string() && (device == folder.dev().to_string() || host != host_name()))
 }
 
 fn host_name() -> String {

@@ -4,6 +4,7 @@
 //! /reshuffle/JOB/leader     the leader's name, for as long as its lease lasts
 //! /reshuffle/JOB/record/*   the job record, written only on condition that the writer holds that lease,
 //!                           and that the record is as it left it
+//! /reshuffle/JOB/folder     under `reshuffle up`, where the job's folder was when it last started
 //! ```
 
 mod election;
@@ -47,6 +48,7 @@ pub struct Etcd {
     gateway: Arc<Gateway>,
     leader_key: String,
     record_prefix: String,
+    folder_key: String,
 }
 
 impl Etcd {
@@ -55,12 +57,39 @@ impl Etcd {
             gateway: Arc::new(Gateway::new(members)?),
             leader_key: format!("/reshuffle/{job}/leader"),
             record_prefix: format!("/reshuffle/{job}/record/"),
+            folder_key: format!("/reshuffle/{job}/folder"),
         })
     }
 
     /// Succeeds if etcd answers, and lets us read the job's keys.
     pub fn check(&self) -> Result<(), String> {
         self.leading_lease(ANSWER_WITHIN).map(drop)
+    }
+
+    /// Notes that the job's folder is at `path`, unless it `is_still_at` the one that is noted, which is then returned.
+    pub fn claim_for_folder(
+        &self,
+        path: &str,
+        is_still_at: impl Fn(&str) -> bool,
+    ) -> Result<Option<String>, String> {
+        let key = to_base64(&self.folder_key);
+        loop {
+            let answer = self.gateway.call("kv/range", &json!({ "key": key }), ANSWER_WITHIN)?;
+            let value = answer["kvs"].get(0).map(|pair| &pair["value"]);
+            match value.map(|value| String::from_utf8_lossy(&from_base64(value)).into_owned()) {
+                Some(noted) if noted == path => return Ok(None),
+                Some(noted) if is_still_at(&noted) => return Ok(Some(noted)),
+                _ => {}
+            }
+            let is_unchanged = value.map_or_else(
+                || is_absent(&key),
+                |value| json!({ "key": key, "target": "VALUE", "value": value }),
+            );
+            let put = json!({ "request_put": { "key": key, "value": to_base64(path) } });
+            if self.transact(&[is_unchanged], vec![put])? {
+                return Ok(None);
+            }
+        }
     }
 
     /// The id of the lease that holds the leader's key, if any does.

@@ -1,0 +1,19 @@
+# A copy of a folder stood for the original
+
+**How it showed.** `members COPY remove w2` changed the job that ran in the original. With etcd, a trial in a copy gave the original its members and its epoch.
+Found by a tester of the operator's tools.
+
+**Cause.** The master's address and incarnation, and the job's name in etcd, are files, and were copied with the rest.
+
+**Fix.** A master posts its folder's inode and device beside its address, and commands heed the address only in that folder. It posts anew at each start, so a folder can be moved.
+
+With etcd, `up` notes its folder's path under the job's name. If the path that is noted leads to another folder with the same name in it, this one is a copy. It takes a new name, and etcd gets the
+record from the folder, as after a wipe. Otherwise the folder has been moved or restored, and keeps the name, and with it whatever etcd has learned since the backup.
+A new name for every new path would lose that. For the same reason a copy whose original cannot be seen, as on another machine, is taken for the job that has moved.
+
+**Cost.** One more key in etcd. From another machine, a folder on a file system that numbers its inodes anew on each, such as sshfs, no longer leads to the master: give the address.
+
+**Tests.** `test_a_copy_of_a_folder_does_not_stand_for_the_job_that_runs_in_the_original` in `tests/test_status_and_report.py`. `test_a_copy_of_a_folder_is_a_job_of_its_own` and
+`test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd` in `tests/test_etcd.py`.
+
+**Cases.** `copy_of_a_folder_is_the_live_job`, `copy_shares_etcd`.

@@ -1,0 +1,15 @@
+# A start of `up` that failed undid a change of membership
+
+**How it showed.** `members RUN remove w2` exited with 0. A later start of `up` was interrupted, or refused by a worker. The start after that made w2 a member again.
+Found by a tester of the operator's tools.
+
+**Cause.** `up` sets the membership when `--workers` is not what it was. Only `cluster.json` said what it was, and each start deletes that.
+
+**Fix.** The number has a file of its own, `worker-count`, which is synced and never deleted. It holds 0 while `up` changes the membership, so that the next start
+finishes or undoes a change that was cut short. For a folder of 0.1.0 it is taken from `cluster.json`, before that goes.
+
+**Cost.** Two syncs whenever the number changes.
+
+**Test.** `test_a_change_of_membership_outlives_a_start_that_failed` in `tests/test_one_fault.py`.
+
+**Case.** `up_interrupted_undoes_members`, also with `--refused`.
