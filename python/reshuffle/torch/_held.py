@@ -10,9 +10,10 @@ import sys
 import weakref
 from collections import deque
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import islice
 from types import FrameType, FunctionType, GeneratorType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils.data import DataLoader, Dataset
@@ -24,10 +25,19 @@ FRAMES = 6
 OBJECTS = 1000
 # A longer first burst is followed only this far back.
 MOST_HELD = 64
+CONTAINERS: tuple[Any, ...] = (list, tuple, deque, dict, set, frozenset)
 NOT_LOOKED_INTO = (
     *(type, ModuleType, FunctionType, FrameType, GeneratorType),
     *(torch.Tensor, torch.nn.Module, torch.optim.Optimizer, Dataset, DataLoader),
 )
+
+
+class Array(NamedTuple):
+    value: Any
+    shape: tuple[int, ...]
+    version: tuple[int, int]
+    """Its `id`, and how often it has been written to."""
+    has_gradient: bool
 
 
 class Batch:
@@ -35,8 +45,9 @@ class Batch:
 
     def __init__(self, batch: object) -> None:
         parts = _parts([batch])
-        self.arrays = [weakref.ref(it) for it in parts if _is_array(it)]
-        self.shapes = {tuple(it.shape) for it in parts if _is_array(it)}
+        arrays = [array for it in parts if (array := _array(it))]
+        self.arrays = [weakref.ref(it.value) for it in arrays]
+        self.shapes = {it.shape for it in arrays}
         texts = (it for it in parts if type(it) in (str, bytes) and not self.arrays)
         self.containers = (list, tuple, dict, type(batch))
         self.had_by: set[Consumer] = set()
@@ -80,9 +91,10 @@ class Held:
         if not self._bursts_left:
             return
         self._consumer, self._burst = current_consumer(), self._burst + 1
+        new = Batch(batch)
         if self._burst <= MOST_HELD:
-            self._look_at_callers()
-        self._batches.append(Batch(batch))
+            self._look_at_callers(new)
+        self._batches.append(new)
 
     def see_work(self, *, is_open: bool, steps: int) -> None:
         """Call it before a backward pass, which frees its batch. There were `steps` on earlier bursts."""
@@ -109,21 +121,21 @@ class Held:
             self._batches.clear()
             self._arrays.clear()
 
-    def _look_at_callers(self) -> None:
+    def _look_at_callers(self, new: Batch) -> None:
         """Any array that has the latest batch's shape, and was made or written to since, may be a copy."""
         frames = islice(callers(), 1 if self._consumer.is_loop else FRAMES)
         variables = [(consumer_at(it), _variables(it)) for it in frames]
         parts = [part for _, values in variables for part in _parts(values)]
-        arrays = {
-            _version(it): it for it in parts if _is_array(it) and not getattr(it, "requires_grad", False)
-        }
-        before, self._arrays = self._arrays, {key: weakref.ref(it) for key, it in arrays.items()}
+        arrays = [array for it in parts if (array := _array(it)) and not array.has_gradient]
+        # No more than are needed: an array with a weak reference cannot be resized or swapped.
+        alike = {it.version: weakref.ref(it.value) for it in arrays if it.shape in new.shapes}
+        before, self._arrays = self._arrays, alike
         if not self._batches:
             return
         latest = self._batches[-1]
-        for key, array in arrays.items():
-            if tuple(array.shape) in latest.shapes and not (key in before and before[key]() is array):
-                latest.arrays.append(self._arrays[key])
+        for value, shape, version, _ in arrays:
+            if shape in latest.shapes and not (version in before and before[version]() is value):
+                latest.arrays.append(weakref.ref(value))
         kinds = (object,) if self._consumer.is_loop else latest.containers
         latest.had_by = {it for it, values in variables if latest.is_among(_parts(values, kinds))}
 
@@ -136,14 +148,20 @@ class Held:
         return any(it.is_among(parts) for it in earlier) and not latest.is_among(parts)
 
 
-def _is_array(it: Any) -> bool:
-    if issubclass(type(it), torch.Tensor):
-        return bool(not it.is_nested and not torch.nn.parameter.is_lazy(it) and it.ndim)
-    return type(it).__name__ == "ndarray"
-
-
-def _version(array: Any) -> tuple[int, int]:
-    return id(array), array._version if torch.is_tensor(array) and not array.is_inference() else 0
+def _array(it: Any) -> Array | None:
+    """None for any other object, and for one that will not tell its shape."""
+    is_tensor = issubclass(type(it), torch.Tensor)
+    if not (is_tensor or type(it).__name__ == "ndarray"):
+        return None
+    # Not any exception, since a signal's handler may raise one.
+    with suppress(AttributeError, RuntimeError, TypeError), torch._C.DisableTorchFunction():
+        if is_tensor and (it.is_nested or torch.nn.parameter.is_lazy(it) or not it.ndim):
+            return None
+        shape = tuple(it.shape)
+        if type(it).__weakrefoffset__ and all(type(size) is int for size in shape):
+            writes = it._version if is_tensor and not it.is_inference() else 0
+            return Array(it, shape, (id(it), writes), is_tensor and it.requires_grad)
+    return None
 
 
 def _parts(roots: Iterable[object], only: tuple[type, ...] = (object,)) -> list[Any]:
@@ -154,7 +172,7 @@ def _parts(roots: Iterable[object], only: tuple[type, ...] = (object,)) -> list[
         if len(found) > OBJECTS:
             break
         kind = type(part)
-        if not issubclass(kind, only) or issubclass(kind, NOT_LOOKED_INTO):
+        if issubclass(kind, NOT_LOOKED_INTO) or not any(type.__subclasscheck__(it, kind) for it in only):
             continue
         if kind is not dict or "__name__" not in part:  # type: ignore[operator]
             for other in _referents(part):
@@ -165,17 +183,28 @@ def _parts(roots: Iterable[object], only: tuple[type, ...] = (object,)) -> list[
 
 
 def _referents(part: Any) -> list[object]:
-    """Of a long list only the end, where a batch would have been put."""
-    if type(part) in (list, tuple):
-        return list(part[-MOST_HELD:])
+    """Of a long list only the end, where a batch would have been put. Of another large container, nothing."""
+    for kind in CONTAINERS:
+        if issubclass(type(part), kind) and kind.__len__(part) > MOST_HELD:
+            if kind in (list, tuple):
+                return list(kind.__getitem__(part, slice(-MOST_HELD, None)))
+            if kind.__len__(part) > OBJECTS:
+                return []
     return gc.get_referents(part)[-MOST_HELD:]
 
 
 def _variables(frame: FrameType) -> list[object]:
+    code = frame.f_code
+    if not code.co_flags & inspect.CO_OPTIMIZED:
+        return list(dict.values(frame.f_locals)) if isinstance(frame.f_locals, dict) else []
+    if sys.version_info >= (3, 13):
+        return list(frame.f_locals.values())
+    # Before Python 3.13 a look writes to the dictionary that `locals()` gives, and the frame keeps that.
+    if "locals" in code.co_names:
+        return []
     variables = frame.f_locals
     values = list(variables.values())
-    # Before Python 3.13 a function's frame keeps this copy, and so all that is in it.
-    is_copy = type(variables) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED
-    if is_copy and sys.getrefcount(variables) <= 3:
-        variables.clear()
+    if sys.getrefcount(variables) <= 3:  # or else a debugger has it
+        for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
+            variables.pop(name, None)
     return values

@@ -208,7 +208,13 @@ def current_consumer() -> Consumer:
 
 
 def consumer_at(frame: FrameType) -> Consumer:
-    return Consumer(frame.f_code, dis.opname[frame.f_code.co_code[frame.f_lasti]] == "FOR_ITER")
+    code, at = frame.f_code.co_code, frame.f_lasti
+    # Python 3.12 may point behind the instruction, and 3.10 before it.
+    while dis.opname[code[at]] == "CACHE":
+        at -= 2
+    while dis.opname[code[at]] == "EXTENDED_ARG":
+        at += 2
+    return Consumer(frame.f_code, dis.opname[code[at]] == "FOR_ITER")
 
 
 def current_loader(top: FrameType | None = None) -> Loader | None:

@@ -136,6 +136,11 @@ def _is_capturing() -> bool:
     return torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
+def _is_recorded() -> bool:
+    """Whether an operation of ours would become part of a graph, be counted, or give a fake result."""
+    return _is_capturing() or torch._C._len_torch_dispatch_stack() > 0
+
+
 class FirstStep:
     """The optimizers that may be about to take a loop's first step."""
 
@@ -157,7 +162,7 @@ class FirstStep:
 
     def note_backward(self, losses: Iterable[Any]) -> None:
         """The first one shows which weights are trained. An optimizer may have copies of them, or others."""
-        if self._trained is None and self._optimizers and not _is_capturing() and (leaves := _leaves(losses)):
+        if self._trained is None and self._optimizers and not _is_recorded() and (leaves := _leaves(losses)):
             self._trained = [weakref.ref(it) for it in leaves]
             self._trained_before = _weights(leaves)
 
@@ -182,7 +187,7 @@ class FirstStep:
         return [weights for it in self._trained or () if (weights := it()) is not None]
 
     def _parameters(self) -> Iterator[Any]:
-        groups = (getattr(it(), "__dict__", {}).get("param_groups", ()) for it in self._optimizers)
+        groups = (getattr(it(), "__dict__", {}).get("param_groups") or () for it in self._optimizers)
         return (it for group in chain(*groups) for it in group["params"])
 
     def _gradients(self) -> set[tuple[int, int]]:
@@ -207,7 +212,7 @@ def _leaves(losses: Iterable[Any]) -> list[Any]:
 def _weights(parameters: Iterable[Any]) -> dict[object, torch.Tensor]:
     """A checksum of each parameter. Its version would not do, since a write to `.data` passes it by."""
     weights: dict[object, torch.Tensor] = {}
-    for parameter in parameters:
+    for parameter in () if _is_recorded() else parameters:
         if _is_plain(it := _own_shard(parameter)):
             bits = it.detach().view(-1).view(INTEGERS_BY_SIZE[it.element_size()])
             weights[id(parameter), it.shape, it.dtype, it.device] = bits.sum(dtype=bits.dtype)
@@ -227,10 +232,10 @@ def _is_plain(parameter: Any) -> bool:
     """Whether its values can simply be read. They may be elsewhere, or have been freed."""
     return (
         type(parameter) in (torch.Tensor, torch.nn.Parameter)
-        and parameter.device.type in ("cpu", "cuda")
+        and (parameter.is_cpu or (parameter.is_cuda and torch.cuda.is_initialized()))  # not in a fork
         and parameter.dtype in (torch.float64, torch.float32, torch.float16, torch.bfloat16)
         and parameter.layout == torch.strided
-        and not parameter.is_nested
+        and not (parameter.is_nested or parameter.is_neg())
         and parameter.is_contiguous()
         and parameter.numel() > 0
         and parameter.untyped_storage().nbytes() >= parameter.nbytes

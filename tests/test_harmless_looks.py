@@ -1,0 +1,213 @@
+"""An EpochLoader looks at the program's frames, batches and weights. No right program may notice."""
+
+import gc
+import sys
+import tracemalloc
+import weakref
+from collections import UserDict, deque
+from itertools import islice
+
+import numpy as np
+import pytest
+import torch
+from torch._subclasses import FakeTensorMode
+from torch.fx.experimental.proxy_tensor import make_fx
+from torch.utils.data import DataLoader
+
+from cluster import in_parallel
+from reshuffle.torch import EpochLoader
+from test_loops import BATCH, LOOPS, Loop, Places, endless, plain, prefetcher, preloader, wrong_states
+
+
+@pytest.fixture
+def dataset(up):
+    return Places(up(1).socket("w0"), tail="pad")
+
+
+@pytest.fixture
+def loop(dataset):
+    return Loop(EpochLoader(DataLoader(dataset, BATCH)))
+
+
+def test_a_long_for_statement_that_has_run_often_is_known_as_one(dataset):
+    """Python 3.10 points before the instruction of a long one, and 3.12 behind that of a busy one."""
+    source = "def run(loop):\n before = None\n for batch in loop.loader:\n  if before: plain(loop, batch, 0)"
+    exec(source + "\n  before = batch" * 200, names := {"plain": plain})
+    for _ in range(2):
+        names["run"](loop := Loop(EpochLoader(DataLoader(dataset, BATCH))))
+        assert not loop.wrong_states()
+
+
+def test_a_dictionary_from_locals_stays_as_it_was(loop):
+    def train(rate=0.1):
+        settings = locals()
+        for batch in islice(loop.loader, 3):
+            plain(loop, batch, 0)
+        return settings
+
+    assert set(train()) == {"rate", "loop"}
+
+
+def test_a_variable_from_exec_stays(loop):
+    def train():
+        exec("rate = 1")
+        for batch in islice(loop.loader, 3):
+            plain(loop, batch, 0)
+        return eval("rate")
+
+    if sys.version_info < (3, 13):
+        assert train() == 1
+
+
+def test_a_program_may_resize_an_array(loop):
+    losses = np.zeros(1)
+    for batch in islice(loop.loader, 3):
+        losses.resize(len(losses) + 1, refcheck=False)
+        plain(loop, batch, 0)
+
+
+def test_a_program_may_swap_tensors(loop):
+    average = torch.zeros(3)
+    for batch in islice(loop.loader, 3):
+        torch.utils.swap_tensors(average, torch.ones(3))
+        plain(loop, batch, 0)
+
+
+@pytest.mark.parametrize("kind", [dict.fromkeys, set, deque, type("Names", (list,), {})])
+def test_a_large_variable_is_not_gone_through(loop, kind):
+    def train(_large):
+        for batch in islice(loop.loader, 3):
+            plain(loop, batch, 0)
+
+    train(None)
+    large = kind(range(1_000_000))
+    tracemalloc.start()
+    try:
+        train(large)
+        assert tracemalloc.get_traced_memory()[1] < 4_000_000
+    finally:
+        tracemalloc.stop()
+
+
+class Sealed(torch.Tensor):
+    @classmethod
+    def __torch_function__(cls, *_arguments, **_options):
+        raise NotImplementedError
+
+
+class Touchy:
+    def __getattribute__(self, _name):
+        raise RuntimeError
+
+    __eq__ = __len__ = __bool__ = __getattribute__
+
+
+def of_unknown_size():
+    from torch.fx.experimental.symbolic_shapes import ShapeEnv
+
+    return FakeTensorMode(shape_env=ShapeEnv()).from_tensor(torch.zeros(5), static_shapes=False)
+
+
+ODD = {
+    "none": lambda: None,
+    "numpy": lambda: [np.array(1), np.array([None, {}]), np.ma.zeros(2)],
+    "keys": lambda: {(1, 2): 1, None: 2, torch.zeros(2): 3},
+    "touchy": Touchy,
+    "sparse": lambda: [torch.eye(2).to_sparse(), torch.zeros(2, device="meta"), torch.zeros(2).to_mkldnn()],
+    "nested": lambda: torch.nested.nested_tensor([torch.zeros(1), torch.zeros(2)], layout=torch.jagged),
+    "lazy": torch.nn.UninitializedBuffer,
+    "sealed": lambda: torch.zeros(2).as_subclass(Sealed),
+    "symbolic": of_unknown_size,
+    "namesake": lambda: type("ndarray", (), {"__slots__": ()})(),
+    "unhashable_class": lambda: type("Meta", (type,), {"__hash__": None})("Odd", (), {})(),
+}
+
+
+@pytest.mark.parametrize("make", ODD.values(), ids=ODD)
+def test_batches_and_variables_may_be_anything(dataset, make):
+    def collate(samples):
+        return UserDict(x=torch.tensor([it["x"] for it in samples]), odd=make())
+
+    for run in (*LOOPS, prefetcher, preloader):
+        loop = Loop(EpochLoader(DataLoader(dataset, BATCH, collate_fn=collate)))
+        run(loop.loader, lambda batch, loop=loop, _odd=make(): plain(loop, batch, 0))  # noqa: B008
+        assert not loop.wrong_states(), run
+
+
+def test_a_loop_may_run_with_any_mapping_for_its_variables(loop):
+    class Names:
+        def __getitem__(self, name):
+            return vars(self)[name]
+
+        def __setitem__(self, name, value):
+            vars(self)[name] = value
+
+    exec("for batch in loop.loader: plain(loop, batch, 0)", {"loop": loop, "plain": plain}, Names())
+    assert not loop.wrong_states()
+
+
+def test_a_loop_may_be_traced(dataset):
+    def trace(frame, *_):
+        return trace if "test_loops" in frame.f_code.co_filename else None
+
+    before = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        for run in (*LOOPS, prefetcher, preloader):
+            assert not wrong_states(dataset, run, plain, (0, 4)), run
+    finally:
+        sys.settrace(before)
+
+
+def test_no_batch_is_kept_alive(loop):
+    batches, seen = endless(loop.loader), []
+    gc.disable()
+    try:
+        for _ in range(20):
+            plain(loop, batch := next(batches), 0)
+            seen.append(weakref.ref(batch["x"]))
+            assert not any(it() is not None for it in seen[:-1])
+    finally:
+        gc.enable()
+
+
+def test_backward_passes_may_run_on_several_threads(loop):
+    for batch in loop.loader:
+        in_parallel(torch.Tensor.backward, [loop.loss(batch) for _ in range(4)])
+        loop.step()
+    assert not loop.wrong_states()
+
+
+def test_an_optimizer_may_have_odd_weights_or_none(loop):
+    class Wrapper(torch.optim.Optimizer):
+        def __init__(self):
+            self.param_groups = None
+
+    weights = [torch.nn.UninitializedParameter(), torch.zeros(2, device="meta"), torch.eye(2).to_sparse()]
+    weights += [torch.zeros(2, dtype=torch.int8), torch.zeros(2, 2).t(), torch.tensor(1j).conj().imag]
+    _optimizers = torch.optim.SGD(weights), Wrapper()
+    for batch in loop.loader:
+        loop.save()
+        plain(loop, batch, 0)
+    assert not loop.wrong_states()
+
+
+def test_a_first_backward_pass_may_be_a_dry_run(loop):
+    for number, batch in enumerate(loop.loader):
+        if not number:
+            with FakeTensorMode(allow_non_fake_inputs=True):
+                (loop.model.weight * 2).sum().backward()
+            loop.optimizer.zero_grad()
+            loop.save()
+        plain(loop, batch, 0)
+    assert not loop.wrong_states()
+
+
+def test_a_traced_backward_pass_has_no_checksum_in_it(loop):
+    def graph():
+        loop.optimizer.zero_grad()
+        return make_fx(lambda x: loop.model(x).sum().backward())(torch.ones(1)).code
+
+    expected = graph()
+    for _ in islice(loop.loader, 1):
+        assert graph() == expected
