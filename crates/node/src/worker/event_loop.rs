@@ -132,6 +132,9 @@ impl Worker {
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
+        if let Some(state) = &mut self.state {
+            state.may_be_misled = self.master.may_be_superseded();
+        }
     }
 
     fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {
@@ -322,7 +325,9 @@ impl Worker {
                 cache.read_slice_back();
             }
         }
-        self.validation.serve(now, state, cache, pool, out);
+        if !state.may_be_misled {
+            self.validation.serve(now, state, cache, pool, out);
+        }
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {
