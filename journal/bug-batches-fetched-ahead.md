@@ -5,7 +5,7 @@
 
 **Cause.** [The position at a step](bug-position-counted-batches-handed-out.md) counted every batch that had been handed out by then. Steps alone cannot tell a batch that is held from one that is accumulated.
 
-**Fix.** The loader also counts backward passes. PyTorch has no hook for them, so `torch/_steps.py` wraps the function that they all end in.
+**Fix.** The loader also counts backward passes. PyTorch has no hook for them, so `torch/_private.py` wraps the function that they all end in.
 A batch counts only once work has followed it. With F for a fetch, B for a backward pass and S for a step (`torch/_pace.py`):
 
 | loop | calls | bursts of fetches | held |

@@ -1,21 +1,24 @@
 """An EpochLoader looks at the program's frames, batches and weights. No right program may notice."""
 
 import gc
+import subprocess
 import sys
 import tracemalloc
 import weakref
 from collections import UserDict, deque
 from itertools import islice
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from torch._subclasses import FakeTensorMode
-from torch.fx.experimental.proxy_tensor import make_fx
+from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.data import DataLoader
 
 from cluster import in_parallel
 from reshuffle.torch import EpochLoader
+from stop_and_resume import fetch_ahead
 from test_loops import BATCH, LOOPS, Loop, Places, endless, plain, prefetcher, preloader, wrong_states
 
 
@@ -48,6 +51,7 @@ def test_a_dictionary_from_locals_stays_as_it_was(loop):
     assert set(train()) == {"rate", "loop"}
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 13), reason="no variable outlives an exec any more")
 def test_a_variable_from_exec_stays(loop):
     def train():
         exec("rate = 1")
@@ -55,8 +59,7 @@ def test_a_variable_from_exec_stays(loop):
             plain(loop, batch, 0)
         return eval("rate")
 
-    if sys.version_info < (3, 13):
-        assert train() == 1
+    assert train() == 1
 
 
 def test_a_program_may_resize_an_array(loop):
@@ -203,11 +206,102 @@ def test_a_first_backward_pass_may_be_a_dry_run(loop):
     assert not loop.wrong_states()
 
 
-def test_a_traced_backward_pass_has_no_checksum_in_it(loop):
-    def graph():
-        loop.optimizer.zero_grad()
-        return make_fx(lambda x: loop.model(x).sum().backward())(torch.ones(1)).code
+def test_a_recorded_backward_pass_has_no_checksum_in_it(loop):
+    def operations():
+        recorded = []
 
-    expected = graph()
+        class Recorder(TorchDispatchMode):
+            def __torch_dispatch__(self, operation, _types, arguments=(), options=None):
+                recorded.append(operation)
+                return operation(*arguments, **options or {})
+
+        loop.optimizer.zero_grad()
+        with Recorder():
+            loop.model(torch.ones(1)).sum().backward()
+        return recorded
+
+    expected = operations()
     for _ in islice(loop.loader, 1):
-        assert graph() == expected
+        assert operations() == expected
+
+
+def test_a_debugger_may_fetch_a_batch_while_it_stands_in_a_frame(loop):
+    """Before Python 3.13 the frame then takes its variables back from the dictionary that a look fills."""
+    batches = iter(loop.loader)
+
+    def debugger(frame, event, _):
+        if event == "line":
+            plain(loop, next(batches), 0)
+        return debugger if frame.f_code is stopped.__code__ else None
+
+    def stopped(rate):
+        return rate
+
+    before = sys.gettrace()
+    sys.settrace(debugger)
+    try:
+        assert stopped(0.1) == 0.1
+    finally:
+        sys.settrace(before)
+
+
+def test_a_model_may_swap_its_weights_before_the_first_step(loop):
+    torch.__future__.set_swap_module_params_on_conversion(True)
+    try:
+        for batch in islice(loop.loader, 1):
+            loop.loss(batch).backward()
+            loop.model.load_state_dict(loop.model.state_dict())
+    finally:
+        torch.__future__.set_swap_module_params_on_conversion(False)
+
+
+@pytest.mark.filterwarnings("ignore:Dynamo does not know")
+def test_a_compiled_function_may_fetch_and_save(loop):
+    graphs = []
+
+    @torch.compile(backend=lambda graph, _: graphs.append(graph.code) or graph)
+    def train(batches):
+        x = next(batches)["x"]
+        loop.loader.state_dict()
+        loop.model(x[:, None] / 100).mean().backward()
+        return x
+
+    batches = fetch_ahead(loop.loader, 1)
+    for _ in range(4):
+        loop.waiting = train(batches).tolist()
+        loop.step()
+    assert not loop.wrong_states()
+    assert all("linear" in it or "getitem" in it for it in graphs), graphs
+
+
+PRIVATE_NAMES = {
+    "_current_graph_task_id": torch._C,
+    "_len_torch_dispatch_stack": torch._C,
+    "DisableTorchFunction": torch._C,
+    "_disable_dynamo": torch,
+    "_engine_run_backward": torch.autograd,
+}
+
+
+@pytest.mark.parametrize("name", PRIVATE_NAMES)
+def test_pytorch_may_lack_a_private_name(up, name):
+    """It is gone for the package, from its import on. PyTorch itself needs it back."""
+    program = f"""
+import sys, torch, torch._dynamo
+owner, name = {PRIVATE_NAMES[name].__name__}, {name!r}
+hidden = getattr(owner, name)
+delattr(owner, name)
+from reshuffle.torch._steps import step_watch
+step_watch()
+def find(wanted):
+    if wanted != name or sys._getframe(1).f_globals["__name__"].startswith("reshuffle."):
+        raise AttributeError(wanted)
+    return hidden
+if owner is torch._C:
+    owner.__getattr__ = find
+else:
+    setattr(owner, name, hidden)
+from test_loops import *
+assert not wrong_states(Places({str(up(1).socket("w0"))!r}, tail="pad"), for_statement, accumulating, (0, 4))
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parent, check=True)

@@ -17,6 +17,7 @@ from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._loader import Consumer, current_consumer, is_start_of_a_loop
 from reshuffle.torch._passes import PEEK_BATCHES
+from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
 from reshuffle.torch._steps import last_optimizer
 
@@ -132,6 +133,7 @@ class EpochLoader:
                 yield batch
             reader.has_run_out = True
 
+    @uncompiled
     def state_dict(self) -> dict[str, Any]:
         """The position after the batches that have reached the weights. One rank's serves for all.
 

@@ -18,7 +18,8 @@ from typing import Any, NamedTuple
 import torch
 from torch.utils.data import DataLoader, Dataset
 
-from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer
+from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer, is_in_a_debugger
+from reshuffle.torch._private import uncompiled, without_overrides
 
 # How far to look for copies: up the stack, and among the objects that a frame refers to.
 FRAMES = 6
@@ -86,6 +87,7 @@ class Held:
     def may_hold(self) -> bool:
         return len(self._batches) > 1 and self._batches[-2].is_alive()
 
+    @uncompiled
     def add(self, batch: object) -> None:
         self.alive = 0
         if not self._bursts_left:
@@ -154,7 +156,7 @@ def _array(it: Any) -> Array | None:
     if not (is_tensor or type(it).__name__ == "ndarray"):
         return None
     # Not any exception, since a signal's handler may raise one.
-    with suppress(AttributeError, RuntimeError, TypeError), torch._C.DisableTorchFunction():
+    with suppress(AttributeError, RuntimeError, TypeError), without_overrides():
         if is_tensor and (it.is_nested or torch.nn.parameter.is_lazy(it) or not it.ndim):
             return None
         shape = tuple(it.shape)
@@ -204,7 +206,8 @@ def _variables(frame: FrameType) -> list[object]:
         return []
     variables = frame.f_locals
     values = list(variables.values())
-    if sys.getrefcount(variables) <= 3:  # or else a debugger has it
+    # A debugger may have it too, and would take a name that is missing for a variable to delete.
+    if sys.getrefcount(variables) <= 3 and not is_in_a_debugger():
         for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
             variables.pop(name, None)
     return values

@@ -1,8 +1,8 @@
 """Finds the DataLoader that is reading the dataset, and describes it.
 
 PyTorch tells a dataset nothing of its loader, and the indices alone cannot tell a DistributedSampler from a
-shuffled pass that stops early. So this module looks up the call stack. It is the only one that uses PyTorch's
-private names. See journal/catching-a-second-division.md.
+shuffled pass that stops early. So this module looks up the call stack. It is the only one that uses the private
+names of PyTorch's loaders. See journal/catching-a-second-division.md.
 """
 
 import dis
@@ -32,7 +32,7 @@ from reshuffle.torch._shared import Shared
 
 FETCH_CODE = (_MapDatasetFetcher.fetch.__code__, _IterableDatasetFetcher.fetch.__code__)
 LOADER_MODULES = ("torch.utils.data.", "torchdata.", "accelerate.data_loader")
-PASSED_THROUGH = ("reshuffle.", "contextlib", "tqdm.")
+PASSED_THROUGH = ("reshuffle.", "contextlib", "tqdm.", "torch._compile", "torch._dynamo.")
 # What the samplers of PyTorch, Accelerate and others call the number of ranks among which they divide.
 RANK_COUNT_NAMES = ("num_replicas", "num_processes", "world_size", "dp_size")
 # How many objects to look through for a dataset within its wrappers.
@@ -151,6 +151,15 @@ def is_accelerates_own_count() -> bool:
 
 def is_called_from(function: str) -> bool:
     return any(frame.f_code.co_name == function for frame in _stack())
+
+
+def is_in_a_debugger() -> bool:
+    """Whether a function that traces or profiles the program has stopped it, and is running this."""
+    if not (sys.gettrace() or sys.getprofile()):
+        return False
+    hooks = (sys.gettrace(), sys.getprofile(), *(frame.f_trace for frame in _stack()))
+    codes = [getattr(hook, "__code__", None) for hook in hooks]
+    return any(frame.f_code is code for frame in _stack() for code in codes)
 
 
 class Consumer(NamedTuple):

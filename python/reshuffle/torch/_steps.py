@@ -6,15 +6,15 @@ import os
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import Any, NamedTuple, Protocol
 
 import torch
-from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import is_called_from
+from reshuffle.torch._private import call_before_backward, has_dispatch_mode, is_in_backward, uncompiled
 from reshuffle.torch._shared import Shared
 
 INTEGERS_BY_SIZE = {2: torch.int16, 4: torch.int32, 8: torch.int64}
@@ -59,7 +59,7 @@ class StepWatch:
         self._has_compiled_step = False
         self._is_blind = False
         register_optimizer_step_post_hook(self._see_step)
-        _call_before_backward(self._see_backward)
+        call_before_backward(self._see_backward)
 
     def count(self) -> int | None:
         """Goes up if there has been a step since the last call. None if steps cannot be seen."""
@@ -76,7 +76,7 @@ class StepWatch:
             return Work(steps, self.passes, self._passes_at_step, self._updates, self._rounds)
 
     def _see_backward(self, losses: Iterable[Any]) -> None:
-        if _is_in_backward() or torch.compiler.is_compiling():
+        if is_in_backward() or torch.compiler.is_compiling():
             return
         with WORK_LOCK:
             self.count()
@@ -94,7 +94,7 @@ class StepWatch:
         if is_called_from("_init_optim_state"):
             return
         self.last_optimizer = weakref.ref(optimizer)
-        if not _is_in_backward():
+        if not is_in_backward():
             self.last_thread = threading.current_thread()
         self.shared_count.set((self.shared_count.get()[0] + 1,))
         # The replays of a CUDA graph call no hooks.
@@ -112,38 +112,19 @@ class StepWatch:
                 observer.see_work(())
 
 
-def _call_before_backward(hook: Callable[[Iterable[Any]], None]) -> None:
-    """PyTorch has no such hook, so this wraps the function that `backward` and `grad` both end in."""
-    autograd: Any = torch.autograd
-    if (run := getattr(autograd, "_engine_run_backward", None)) is None:
-        return
-    call_hook = _disable_dynamo(lambda losses: hook(losses))
-
-    @functools.wraps(run)
-    def run_backward(outputs: Any, *arguments: Any, **options: Any) -> Any:
-        call_hook(outputs if options.get("accumulate_grad") else ())
-        return run(outputs, *arguments, **options)
-
-    wrapper = _disable_dynamo(run_backward, recursive=False)
-    autograd._engine_run_backward = autograd.graph._engine_run_backward = wrapper
-
-
-def _is_in_backward() -> bool:
-    return torch._C._current_graph_task_id() >= 0
-
-
 def _is_capturing() -> bool:
     return torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing()
 
 
 def _is_recorded() -> bool:
     """Whether an operation of ours would become part of a graph, be counted, or give a fake result."""
-    return _is_capturing() or torch._C._len_torch_dispatch_stack() > 0
+    return _is_capturing() or has_dispatch_mode()
 
 
 class FirstStep:
     """The optimizers that may be about to take a loop's first step."""
 
+    @uncompiled
     def __init__(self) -> None:
         # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
         # on to a tuple that another thread is still filling, which then fails.
@@ -156,21 +137,24 @@ class FirstStep:
         self._trained: list[weakref.ref[Any]] | None = None
         self.note_weights()
 
+    @uncompiled
     def note_weights(self) -> None:
         self._weights_before = _weights(self._parameters())
         self._trained_before = _weights(self._trained_weights())
 
     def note_backward(self, losses: Iterable[Any]) -> None:
         """The first one shows which weights are trained. An optimizer may have copies of them, or others."""
-        if self._trained is None and self._optimizers and not _is_recorded() and (leaves := _leaves(losses)):
+        if self._trained is None and self._optimizers and (leaves := _leaves(losses)):
             self._trained = [weakref.ref(it) for it in leaves]
             self._trained_before = _weights(leaves)
 
     def may_step_on_copies(self) -> bool:
         """As under ZeRO, whose optimizer shows no gradients before its first step."""
-        trained = self._trained_weights()
-        return bool(trained) and not _differ(self._trained_before, _weights(trained)) and self.has_optimizer()
+        now = _weights(trained := self._trained_weights())
+        self._trained_before = self._trained_before or now  # none are read in a dry run
+        return bool(trained) and not _differ(self._trained_before, now) and self.has_optimizer()
 
+    @uncompiled
     def has_gradients(self) -> bool:
         return bool(self._gradients() - self._before)
 
@@ -179,6 +163,7 @@ class FirstStep:
             gc.collect()  # an earlier model's may be garbage
         return any(it() for it in self._optimizers)
 
+    @uncompiled
     def has_been_bypassed(self) -> bool:
         """Whether the weights have changed. With no step, the loop then updates them by hand."""
         return _differ(self._weights_before, _weights(self._parameters()))
@@ -205,7 +190,9 @@ def _leaves(losses: Iterable[Any]) -> list[Any]:
                 seen.add(other)
                 nodes.append(other)
     leaves = (it.variable for it in nodes if type(it).__name__ == "AccumulateGrad")
-    # A module swaps tensors of other kinds when it moves them, which a weak reference would prevent.
+    # A module swaps the tensors of other kinds as it moves them, or all, which a weak reference prevents.
+    if torch.__future__.get_swap_module_params_on_conversion():
+        return []
     return [it for it in leaves if type(it) in (torch.Tensor, torch.nn.Parameter)]
 
 
