@@ -21,6 +21,7 @@
 and skips large containers. No weights are read under a dispatch mode. `torch/_private.py` has each private name with what stands in for it, and keeps `torch.compile` out.
 
 **Cost.** None in speed. An array that has a batch's shape, and is in a caller's variable, still cannot be resized in place or swapped until the pass's second backward pass.
+Before Python 3.13, a wrapper's batch is not seen in a function that calls `locals`, so the state at its first step may count one that is held.
 Where modules swap their weights, a state from before the first step of an optimizer with copies of them counts the batches that had a backward pass.
 
 **Tests.** `test_harmless_looks.py`. Those that need no real tensors, and most of `test_loops.py`, were also run under Python 3.10, 3.12 and 3.13, with a stand-in for PyTorch. Python 3.14 was not tried.

@@ -4,6 +4,8 @@ A batch that is held lives on, itself or as a copy that the fetching code has ma
 is gone. See journal/bug-batches-fetched-ahead.md.
 """
 
+import dis
+import functools
 import gc
 import inspect
 import sys
@@ -12,7 +14,7 @@ from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from itertools import islice
-from types import FrameType, FunctionType, GeneratorType, ModuleType
+from types import CodeType, FrameType, FunctionType, GeneratorType, ModuleType
 from typing import Any, NamedTuple
 
 import torch
@@ -202,7 +204,7 @@ def _variables(frame: FrameType) -> list[object]:
     if sys.version_info >= (3, 13):
         return list(frame.f_locals.values())
     # Before Python 3.13 a look writes to the dictionary that `locals()` gives, and the frame keeps that.
-    if "locals" in code.co_names:
+    if "locals" in code.co_names and _calls_locals(code):
         return []
     variables = frame.f_locals
     values = list(variables.values())
@@ -211,3 +213,9 @@ def _variables(frame: FrameType) -> list[object]:
         for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
             variables.pop(name, None)
     return values
+
+
+@functools.lru_cache
+def _calls_locals(code: CodeType) -> bool:
+    """Itself, and not in an `assert` that pytest has rewritten."""
+    return any((it.opname, it.argval) == ("LOAD_GLOBAL", "locals") for it in dis.get_instructions(code))

@@ -1,8 +1,8 @@
 """Finds the DataLoader that is reading the dataset, and describes it.
 
 PyTorch tells a dataset nothing of its loader, and the indices alone cannot tell a DistributedSampler from a
-shuffled pass that stops early. So this module looks up the call stack. It is the only one that uses the private
-names of PyTorch's loaders. See journal/catching-a-second-division.md.
+shuffled pass that stops early. So this module looks up the call stack. It is the only one that uses the
+private names of PyTorch's loaders. See journal/catching-a-second-division.md.
 """
 
 import dis
