@@ -47,3 +47,19 @@ To hold back the whole directive was tried first, and left files over their budg
 **Cost.** One round of votes after such a worker restarts.
 
 **Test.** `a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_up` in `crates/node/src/worker/tests.rs`.
+
+## The first master never knew that the job had begun
+
+Found by a tester of recent fixes.
+
+**How it showed.** A new job's workers gathered at the second master, which began it. Later they came back with empty disks while that one was away, and the first master began the job again, though it had lost nothing.
+A confirmed removal was undone, or an epoch went to two memberships.
+
+**Cause.** The first master's answer let another begin the job, and it saved nothing of that.
+
+**Fix.** A master begins a job only once every master that answers has saved that it does. That is [the voiding of votes](bug-a-majority-of-replaced-workers.md), for term 0, so nodes also pass it on to one that starts later or is wiped.
+To be listed first then lets a master begin no other run. Making the workers gather at the first master instead would not do, as they may list the masters in different orders, or not all reach it.
+
+**Cost.** A round trip and a sync at each master as a job with standbys begins. A new job in an earlier one's first master's folder waits for every master, or for `keep --force`.
+
+**Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.

@@ -55,10 +55,11 @@ generation, so that the worker that was kept undoes nothing if it returns.
 
 At first a job's only master needed no flag. A tester of recent fixes put that master back on an older copy of its folder while the kept worker was paused. `members add` then exited with 0, and
 overruled two releases and a confirmed change. No master can tell that its record is the latest, so the exception is gone.
+The same tester found that a standby which had never led refused even `--force`, as it did not hear the kept worker. With that flag it now needs to hear only one of those who are to go on.
 
 **Cost.** A flag to undo a removal of half or more at a master with no quorum, before the next release.
 
-**Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the two after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.
+**Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the three after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.
 
 ## A new member on an empty disk made the removed workers a quorum
 

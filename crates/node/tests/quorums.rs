@@ -546,6 +546,21 @@ fn workers_that_are_added_back_in_place_of_a_lost_one_are_not_overruled_when_it_
 }
 
 #[test]
+fn workers_can_be_added_back_by_force_at_a_standby_that_has_never_led() {
+    let (mut standby, state) = (Stage::new(3, Default::default()), away_from_the_kept_one().1);
+    let voter = listing_two(Voter { promised: Ballot { term: 2, master: 9 }, ..caught_up_in(RUN, 1) });
+    for (link, name) in [(W1, "w1"), (W2, "w2")] {
+        standby.greet_as(link, name, remembering(Some(state.clone()), None), voter.clone());
+    }
+    standby.answer_polls(&[W1, W2]);
+    for force in [false, true] {
+        standby.say(LinkId(30 + u64::from(force)), &change(&["w1", "w2"], &[], force));
+        standby.answer_polls(&[W1, W2]);
+        assert_eq!(standby.status().leads, force);
+    }
+}
+
+#[test]
 fn all_members_can_be_replaced_one_by_one_within_an_epoch() {
     let mut stage = with_record(false);
     let voter = Voter { knows_other_masters: true, ..caught_up_in(RUN, 1) };
@@ -741,7 +756,7 @@ fn a_majority_of_replaced_processes_does_not_split_the_job() {
     send_heartbeats(&mut near, &[W0], 20);
     near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
     near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
-    near.report_roll_call(&running, RollCall { voided: 0, ..answered() });
+    near.report_roll_call(&running, RollCall { voided: None, ..answered() });
     near.answer_polls(&running);
     assert!(!near.status().leads, "the standby has yet to save it");
     let voided = near.probe(W0, &mut far);
@@ -932,6 +947,50 @@ fn a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that
 }
 
 #[test]
+fn a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does() {
+    let config = MasterConfig { incarnation: 2, ..config(1) };
+    let mut second = Stage::start(config, None, AnyLedger { is_shared: false });
+    let mut first = Stage::new(1, Default::default());
+    second.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    second.report_roll_call(&[W0], RollCall { voided: None, ..answered() });
+    second.answer_polls(&[W0]);
+    assert!(!second.status().leads);
+
+    second.probe(W0, &mut first);
+    assert!(!first.standing_told_to(LinkId(99)).has_heard_of_another, "it lets that one begin");
+    first.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    assert!(first.standing_told_to(W0).has_heard_of_another);
+}
+
+/// With etcd, they may have been removed without their knowing, and etcd have gone back since.
+#[test]
+fn workers_that_have_run_throughout_elect_no_leader_whose_standby_is_further() {
+    let ahead = RollCall { ahead: Some("m1".into()), ..answered() };
+    for (call, leads) in [(None, false), (Some(ahead), false), (Some(silent_standby()), true)] {
+        let mut stage = with_record(true);
+        (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+        if let Some(call) = call {
+            stage.report_roll_call(&[W0, W1, W2], call);
+        }
+        [W0, W1, W2].repeat(4).into_iter().for_each(|link| stage.vote(link));
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
+#[test]
+fn half_of_the_voters_and_empty_disks_wait_for_a_silent_standby_if_etcd_is_in_doubt() {
+    for is_in_doubt in [false, true] {
+        let record = Record { is_in_doubt, ..record_of(2) };
+        let mut stage = Stage::start(config(2), Some(record), AnyLedger { is_shared: true });
+        stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+        come_as_before(&mut stage, 1, Vec::new());
+        stage.report_roll_call(&[W0, W1], silent_standby());
+        stage.answer_polls(&[W0, W1]);
+        assert_eq!(stage.status().leads, !is_in_doubt);
+    }
+}
+
+#[test]
 fn a_new_job_begins_while_its_standby_is_not_running() {
     assert!(begins_without_the_standby(&mut Stage::new(1, Default::default())));
 }
@@ -1070,7 +1129,7 @@ fn a_majority_that_was_replaced_at_an_operators_word_does_not_split_the_job() {
     send_heartbeats(&mut near, &[W0], 20);
     near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
     near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
-    near.report_roll_call(&running, RollCall { masters: 3, voided: 0, ..silent_standby() });
+    near.report_roll_call(&running, RollCall { masters: 3, voided: None, ..silent_standby() });
     near.say(OPERATOR, &change(&[], &[], true));
     near.answer_polls(&running);
     assert!(near.status().leads);

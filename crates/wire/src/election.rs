@@ -107,7 +107,7 @@ pub struct Voided(pub RunId, pub Term);
 pub struct RollCall {
     /// How many it lists, with the one that it tells.
     pub masters: u32,
-    /// That one comes first among them, or the first has answered and has heard of no other master's job.
+    /// The first of them is that one or has answered, and has heard of no other master's job.
     pub is_first: bool,
     /// The address of one that has not answered.
     pub silent: Option<String>,
@@ -116,7 +116,7 @@ pub struct RollCall {
     /// The highest that any of them has claimed, or has voided votes up to.
     pub term: Term,
     /// All that have answered have saved that votes are [void](Voided) up to this term.
-    pub voided: Term,
+    pub voided: Option<Term>,
 }
 
 /// Asks a worker to promise the order's term, and to accept the proposal if there is one.
@@ -146,7 +146,7 @@ pub struct Standing {
     pub has_quorum: bool,
     /// Some members have stayed with it for longer than they would if they could reach a better one.
     pub has_settled_workers: bool,
-    /// It has been told that another master has had a later term, or has got further.
+    /// It has been told that another master has had a later term, has got further, or has begun another run.
     #[serde(default)]
     pub has_heard_of_another: bool,
     #[serde(flatten)]

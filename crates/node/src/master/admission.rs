@@ -135,7 +135,7 @@ impl Master {
                 }
                 let mut votes = Votes::of(&voter);
                 votes.may_have_a_twin =
-                    !self.ledger.is_shared() && (!knows_the_job || term_seen <= self.voided_term());
+                    !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;
                 self.merge_votes(voter);
                 let applicant =

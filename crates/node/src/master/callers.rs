@@ -126,8 +126,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run, sign-off and voided votes, and its progress if it lacks a quorum.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<Progress>);
+/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress and whether it has heard of another.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool)>);
 
 /// What a link has carried so far.
 #[derive(Default)]

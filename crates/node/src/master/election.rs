@@ -141,6 +141,7 @@ impl Master {
     fn is_quorum(&self, counts: impl Fn(&WorkerSlot) -> bool) -> bool {
         self.pending_launch().is_none()
             && self.doubtful_copy.is_none()
+            && !self.awaits_standbys
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
@@ -153,7 +154,7 @@ impl Master {
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
-            has_heard_of_another: self.has_heard_of_another(),
+            has_heard_of_another: self.has_heard_of_another_than(self.record.state.roster.run),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
             voided: self.sealed_void(self.record.state.roster.run),

@@ -141,6 +141,8 @@ pub struct Master {
     takes_doubtful_copies: bool,
     /// Another master has answered a roll call that it is further.
     has_heard_of_more: bool,
+    /// Under a shared ledger, until the workers have asked whether a standby's own copy is further.
+    awaits_standbys: bool,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
     /// By the operator's link.
@@ -196,6 +198,7 @@ impl Master {
             election: Election::new(incarnation, found_term),
             electorate: Electorate::default(),
             record,
+            awaits_standbys: ledger.is_shared(),
             ledger,
             evict_after,
             had_majority: false,

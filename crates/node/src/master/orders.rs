@@ -53,8 +53,10 @@ impl Master {
     pub(super) fn announce_standing(&mut self, now: Time, out: &mut Outbox) {
         let (standing, mut links) = (self.standing(now), Vec::new());
         // Workers see each release anyway, so a quorum's serial is not worth a message of its own.
-        let Standing { ballot, run, progress, signed_off, voided, has_quorum, .. } = standing;
-        let gist = (ballot, run, signed_off, voided.map(|it| it.0), (!has_quorum).then_some(progress));
+        let Standing { ballot, run, progress, signed_off, voided, has_quorum, has_heard_of_another, .. } =
+            standing;
+        let without_quorum = (!has_quorum).then_some((progress, has_heard_of_another));
+        let gist = (ballot, run, signed_off, voided.map(|it| it.0), without_quorum);
         for (link, told) in self.links_told() {
             if told.standing.replace(gist) != Some(gist) {
                 links.push(link);

@@ -81,7 +81,7 @@ impl Electorate {
         let has_twins = required.clone().any(|WorkerSlot { votes, .. }| {
             votes.may_have_a_twin && !votes.is_caught_up() && !votes.rules_out_other_masters()
         });
-        self.is_whole() && caught_up * 2 >= self.voters.len() && !has_twins
+        self.is_whole() && caught_up * 2 >= self.voters.len() && (!has_twins || witness == Witness::Ledger)
             || required.all(|slot| {
                 slot.votes.rules_out_other_masters()
                     || witness == Witness::Ledger && slot.votes.is_caught_up()

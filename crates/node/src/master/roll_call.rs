@@ -42,19 +42,24 @@ impl Master {
             let cause = format!("the standby at {address} has a later record than etcd");
             out.actions.push(Action::Exit(Exit::Deposed(cause)));
         }
+        // With a shared ledger, even a majority that has run throughout may have been removed without its knowing.
+        let live = self.workers.values().filter(|slot| slot.is_live(now));
+        self.awaits_standbys &= !(self.electorate.is_quorum(live, self.witness())
+            && self.none_has_answered_that_it_is_further(now));
     }
 
     /// Once all the workers are here that the job is to go on with. Returns whether the other masters know of it.
+    /// A new job has no votes to void, but so they come to know that it has begun.
     pub(super) fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
         let term = self.election.highest_term().max(self.voided_term());
-        if self.ledger.is_shared() || term == 0 {
+        if self.ledger.is_shared() || term == 0 && self.roll_calls(now).next().is_none() {
             return true;
         }
         if !self.electorate.required().iter().all(|name| self.hears(now, name)) {
             return false;
         }
         self.void(Voided(self.record.state.roster.run, term), out);
-        self.roll_calls(now).all(|(call, _)| call.voided >= term)
+        self.roll_calls(now).all(|(call, _)| call.voided >= Some(term))
     }
 
     fn void(&mut self, voided @ Voided(run, term): Voided, out: &mut Outbox) {
@@ -98,7 +103,8 @@ impl Master {
     ) -> Standing {
         match voided {
             Some((job, voided, seal)) if job == self.job && self.take_void(now, (voided, seal), out) => {
-                Standing { voided: self.sealed_void(voided.0), ..self.standing(now) }
+                let has_heard_of_another = self.has_heard_of_another_than(voided.0);
+                Standing { voided: self.sealed_void(voided.0), has_heard_of_another, ..self.standing(now) }
             }
             _ => self.standing(now),
         }
@@ -132,8 +138,13 @@ impl Master {
             && self.none_has_answered_that_it_is_further(now)
     }
 
-    pub(super) fn has_heard_of_another(&self) -> bool {
+    fn has_heard_of_another(&self) -> bool {
         self.is_superseded() || self.has_heard_of_more
+    }
+
+    /// If so, its being listed first lets nobody begin this run.
+    pub(super) fn has_heard_of_another_than(&self, run: RunId) -> bool {
+        self.has_heard_of_another() || self.record.voided.iter().any(|voided| voided.0 != run)
     }
 
     /// Not until every worker that lists other masters has asked them.
@@ -160,7 +171,7 @@ impl Master {
             && !self.record.is_minority_confirmed()
     }
 
-    fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
+    pub(super) fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
         self.roll_calls(now).find_map(|(call, since)| Some((clipped(call.ahead.clone()?), since)))
     }
 

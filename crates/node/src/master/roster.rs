@@ -75,7 +75,9 @@ impl Master {
         roster.evicted.retain(|name| !remove.contains(name));
         if (&roster.members, &roster.evicted) != (&old.members, &old.evicted) {
             let after = Electorate::of(&JobState { roster: roster.clone(), ..self.record.state.clone() });
-            if self.is_superseded() && !after.required().iter().all(|name| self.hears(now, name)) {
+            let mut heard = after.required().iter().map(|name| self.hears(now, name));
+            let may_come_to_lead = if force { heard.any(|it| it) } else { heard.all(|it| it) };
+            if self.is_superseded() && !may_come_to_lead {
                 return Err(format!("this master does not lead: {}", self.advice_without_quorum(now)));
             }
             let takes_votes = after.required() != self.electorate.required();
@@ -120,6 +122,7 @@ impl Master {
                 self.void_earlier_votes(now, out);
             }
             self.clear_workers(true);
+            self.awaits_standbys &= self.master_ahead(now).is_some();
         }
         Ok(())
     }

@@ -109,8 +109,8 @@ impl Search {
     /// have had their chance to answer.
     pub fn roll_call(&self, now: Time, addresses: &[String], present: usize) -> Option<RollCall> {
         let (ours, since) = self.present.filter(|_| self.lacks_quorum() && addresses.len() > 1)?;
-        let (masters, is_first) = (addresses.len() as u32, present == 0);
-        let mut call = RollCall { masters, is_first, voided: Term::MAX, ..RollCall::default() };
+        let (masters, is_first) = (addresses.len() as u32, present == 0 && !ours.has_heard_of_another);
+        let mut call = RollCall { masters, is_first, voided: Some(Term::MAX), ..RollCall::default() };
         for (index, address) in addresses.iter().enumerate().filter(|&(index, _)| index != present) {
             match self.answers.get(&index).filter(|(_, at)| now < *at + ANSWER_HOLDS_FOR) {
                 None if now < since + ANSWER_HOLDS_FOR && self.is_asking(index) => return None,
@@ -122,10 +122,10 @@ impl Search {
                     }
                     call.is_first |= index == 0 && !other.has_heard_of_another;
                     let voided = match (ours.voided, other.voided) {
-                        (Some((ours, _)), Some((Voided(run, term), _))) if run == ours.0 => term,
-                        _ => 0,
+                        (Some((ours, _)), Some((Voided(run, term), _))) if run == ours.0 => Some(term),
+                        _ => None,
                     };
-                    call.term = call.term.max(other.ballot.term).max(voided);
+                    call.term = call.term.max(other.ballot.term).max(voided.unwrap_or(0));
                     call.voided = call.voided.min(voided);
                 }
             }
@@ -225,6 +225,9 @@ mod tests {
             let mut search = probing(false);
             search.note_answer(ms(1), 0, Standing { has_heard_of_another, ..standing(false) });
             assert_eq!(search.roll_call(ms(2), &addresses(), 1).unwrap().is_first, !has_heard_of_another);
+
+            search.set_standing(ms(2), Standing { has_heard_of_another, ..standing(false) });
+            assert_eq!(search.roll_call(ms(3000), &addresses(), 0).unwrap().is_first, !has_heard_of_another);
         }
     }
 

@@ -40,7 +40,7 @@ pub fn config(workers: usize) -> MasterConfig {
 
 /// Of a worker that lists this master first and one other, which has answered and is no further.
 pub fn answered() -> RollCall {
-    RollCall { masters: 2, is_first: true, voided: Term::MAX, ..RollCall::default() }
+    RollCall { masters: 2, is_first: true, voided: Some(Term::MAX), ..RollCall::default() }
 }
 
 pub struct AnyLedger {
@@ -131,10 +131,10 @@ impl Stage {
     }
 
     /// As a worker that follows this master asks the other. Returns the term up to which that has voided votes.
-    pub fn probe(&self, worker: LinkId, other: &mut Self) -> Term {
+    pub fn probe(&self, worker: LinkId, other: &mut Self) -> Option<Term> {
         let (Standing { job, voided, .. }, probe) = (self.standing_told_to(worker), LinkId(99));
         other.say(probe, &ToMaster::AskStanding { voided: voided.map(|(voided, seal)| (job, voided, seal)) });
-        other.standing_told_to(probe).voided.map_or(0, |(voided, _)| voided.1)
+        other.standing_told_to(probe).voided.map(|(voided, _)| voided.1)
     }
 
     pub fn status(&self) -> Status {
