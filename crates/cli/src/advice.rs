@@ -77,14 +77,16 @@ type Workers = (Membership, Vec<DiskLimit>);
 pub struct Advice(mpsc::Sender<Workers>);
 
 impl Advice {
-    pub fn to(&self, master: Master) -> Advised<'_> {
-        Advised { advice: self, master, workers: None, look_at: Time::ZERO }
+    /// `look` is shown the master from time to time.
+    pub fn to<'a>(&'a self, master: Master, look: impl FnMut(&Master) + 'a) -> Advised<'a> {
+        Advised { advice: self, look: Box::new(look), master, workers: None, look_at: Time::ZERO }
     }
 }
 
 /// A master whose members and their disks are watched.
 pub struct Advised<'a> {
     advice: &'a Advice,
+    look: Box<dyn FnMut(&Master) + 'a>,
     master: Master,
     workers: Option<Workers>,
     look_at: Time,
@@ -102,6 +104,7 @@ impl Machine for Advised<'_> {
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
+            (self.look)(&self.master);
             if let Some(workers) = self.master.member_disks().filter(|it| Some(it) != self.workers.as_ref()) {
                 _ = self.advice.0.send(self.workers.insert(workers).clone());
             }

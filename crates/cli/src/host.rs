@@ -1,6 +1,6 @@
 //! What a process asks of the machine that it runs on.
 
-use std::{fs, io, os::unix::process::CommandExt, path::Path, process::Command, thread, time::Duration};
+use std::{env, fs, io, os::unix::process::CommandExt, path::Path, process::Command, thread, time::Duration};
 
 use anyhow::Context;
 use reshuffle_node::Memory;
@@ -143,4 +143,12 @@ pub fn file_lengths(dir: &Path) -> impl Iterator<Item = u64> {
 /// A path as text, for a node's command line, which `cluster.json` must be able to hold.
 pub fn path_text(path: &Path) -> anyhow::Result<String> {
     path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
+}
+
+/// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.
+pub fn restart() -> io::Error {
+    // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    let mut args = env::args_os();
+    Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
 }

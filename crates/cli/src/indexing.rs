@@ -43,6 +43,15 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
+/// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
+pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
+    with_progress(|progress| {
+        reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, digest, progress)
+    })
+    .inspect_err(|error| tracing::warn!("cannot index again: {error}"))
+    .ok()?
+}
+
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
     with_progress(|progress| {
         reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), progress)

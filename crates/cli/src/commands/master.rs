@@ -3,7 +3,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -22,7 +22,7 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{access::Role, control::LaunchId};
 
-use super::node;
+use super::{master_guess::Guess, node};
 use crate::{
     advice::{Advice, Adviser},
     flags,
@@ -92,15 +92,16 @@ pub fn run(args: Args) -> Result<()> {
         |manifest: &Manifest| recorded.as_ref().is_some_and(|it| it.corpus == manifest.digest());
     let open_manifest = || match Manifest::open(&manifest_path) {
         Ok(manifest) if is_recorded(&manifest) || args.launch.is_some() => Ok(manifest),
-        // The record does not say which release began the job.
-        _ => indexing::index(&corpus.location, &manifest_path, &corpus.index_options()).map_err(|error| {
-            match error {
-                CorpusError::Unusable { .. } if recorded.is_some() => {
-                    error.after_change_of_rules(corpus.selection.rules)
-                }
-                error => error,
+        _ => match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
+            // The record does not say which release began the job.
+            (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
+                Err(error.after_change_of_rules(corpus.selection.rules))
             }
-        }),
+            (Err(error @ CorpusError::Changed { .. }), Some(job)) => {
+                indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
+            }
+            (outcome, _) => outcome,
+        },
     };
     let opened =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? };
@@ -133,8 +134,11 @@ pub fn run(args: Args) -> Result<()> {
     let advice = Adviser::new(&job, &manifest)?.in_background();
     retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
 
+    let (named_scheme, try_at) = (args.job.scheme, Instant::now());
+    let mut guess =
+        Guess { config: config.clone(), named_scheme, corpus, manifest_path, ledger: ledger.clone(), try_at };
     if etcd_urls.is_empty() {
-        return lead_alone(network, &config, &advice, ledger, &args.dir, address);
+        return lead_alone(network, &config, &advice, &mut guess, ledger, &args.dir, address);
     }
     let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
@@ -144,6 +148,7 @@ pub fn run(args: Args) -> Result<()> {
         network,
         &config,
         &advice,
+        &mut guess,
         Candidate::new(etcd, args.name, &config, mirror.clone()),
         &mirror,
     )
@@ -153,13 +158,14 @@ fn lead_alone(
     mut network: Network,
     config: &MasterConfig,
     advice: &Advice,
+    guess: &mut Guess,
     mut ledger: FileLedger,
     dir: &Path,
     address: SocketAddr,
 ) -> Result<()> {
     loop {
         let exit = match take_over_folder(config, &mut ledger, dir, address, network.now()) {
-            Ok(master) => network.run(&mut advice.to(master))?,
+            Ok(master) => network.run(&mut advice.to(master, |master| guess.check(master)))?,
             Err(exit) => exit,
         };
         step_down(&mut network, exit)?;
@@ -190,15 +196,24 @@ fn lead_when_elected(
     mut network: Network,
     config: &MasterConfig,
     advice: &Advice,
+    guess: &mut Guess,
     mut candidate: Candidate,
     mirror: &Mirror,
 ) -> Result<()> {
     let mut standby = Standby(|| mirror.with(|copy| config.standing_by(copy)));
     loop {
-        let Leadership { lease, ledger, found } =
-            network.answer_callers_during(&mut standby, || candidate.win())??;
+        let won = network.answer_callers_during(&mut standby, || candidate.win())?;
+        if won.is_err()
+            && let Some(job) = candidate.other_job()
+        {
+            guess.give_way_to(&job);
+        }
+        let Leadership { lease, ledger, found } = won?;
         let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
-            Ok(master) => network.run(&mut WhileLeading { lease: &lease, master: advice.to(master) })?,
+            Ok(master) => network.run(&mut WhileLeading {
+                lease: &lease,
+                master: advice.to(master, |master| guess.check(master)),
+            })?,
             Err(exit) => exit,
         };
         drop(lease);

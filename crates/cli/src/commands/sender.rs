@@ -1,13 +1,13 @@
-use std::num::NonZeroU16;
+use std::{num::NonZeroU16, path::Path};
 
-use anyhow::Result;
+use anyhow::{Error, Result, anyhow};
 use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::access::Role;
 
 use super::node;
-use crate::{flags, host, indexing};
+use crate::{corpus::CorpusSpec, flags, host, indexing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,11 +33,11 @@ pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin(Role::Sender, args.name)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
-    let (corpus, manifest) = args.corpus.resolve()?;
+    let (corpus, path) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-    let manifest = Manifest::open(&manifest)
-        .or_else(|_| indexing::index(&corpus.location, &manifest, &corpus.index_options()))?;
+    let manifest = Manifest::open(&path)
+        .or_else(|_| indexing::index(&corpus.location, &path, &corpus.index_options()))?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
@@ -51,14 +51,32 @@ pub fn run(args: Args) -> Result<()> {
             corpus.location.refuse_path_inside("the staging folder", &corpus.staging_path())?;
             tracing::warn!("{error}");
         }
+        Err(error @ CorpusError::BadManifest { .. }) => {
+            return Err(restart_with(manifest.digest(), &corpus, &path, error.into()));
+        }
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();
-    let corpus = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
+    let reader = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
-    let threads = args.threads.map_or(corpus.useful_concurrency(), |threads| threads.get().into());
-    let config = SenderConfig { masters, corpus: corpus.digest(), sizes, memory: host::memory(), identity };
+    let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
+    let config = SenderConfig { masters, corpus: reader.digest(), sizes, memory: host::memory(), identity };
     let pool =
-        SenderThreads::start(&Encoder::new(corpus, config.identity.incarnation), threads, &network.waker());
-    node::serve(network, &mut Sender::new(config, Box::new(pool)))
+        SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
+    let mut sender = Sender::new(config, Box::new(pool));
+    node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
+        Some(digest) => restart_with(digest, &corpus, &path, error),
+        None => error,
+    })
+}
+
+/// A manifest is no state: it can be made again. Returns `error` if the corpus does not give the job's.
+fn restart_with(digest: [u8; 32], corpus: &CorpusSpec, path: &Path, error: Error) -> Error {
+    match indexing::remake(corpus, path, digest) {
+        Some(_) => {
+            tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
+            anyhow!("cannot start again: {}; restart this sender", host::restart())
+        }
+        None => error,
+    }
 }

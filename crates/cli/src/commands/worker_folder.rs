@@ -1,14 +1,7 @@
 //! Noticing that a running worker's folder was emptied. The worker would go on using its open files,
 //! which trainers can no longer reach, so it starts afresh instead.
 
-use std::{
-    env, fs, io,
-    os::unix::{fs::MetadataExt, process::CommandExt},
-    path::PathBuf,
-    process::Command,
-    thread,
-    time::Duration,
-};
+use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, thread, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
@@ -67,7 +60,7 @@ impl<M: Machine> Machine for Watched<M> {
             if let Some(path) = self.vanished() {
                 tracing::warn!("{} was deleted or replaced; starting afresh", path.display());
                 thread::sleep(SETTLE_FOR);
-                out.fail(format!("cannot start afresh: {}; restart this worker", restart()));
+                out.fail(format!("cannot start afresh: {}; restart this worker", crate::host::restart()));
             }
         }
         self.worker.poll(now, out)
@@ -76,12 +69,4 @@ impl<M: Machine> Machine for Watched<M> {
     fn vitals(&self, now: Time) -> Option<Vitals> {
         self.worker.vitals(now)
     }
-}
-
-/// Keeps the process id, so whoever supervises the worker sees no change. Returns only on failure.
-fn restart() -> io::Error {
-    // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
-    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    let mut args = env::args_os();
-    Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
 }

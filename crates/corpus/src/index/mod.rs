@@ -12,7 +12,7 @@ mod records;
 mod synthetic;
 mod validation;
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 pub use options::IndexOptions;
 use reshuffle_folder::refuse_planted;
@@ -45,6 +45,34 @@ pub fn index(
         }
     }
     Ok(manifest)
+}
+
+/// Replaces a manifest that is damaged or of another day by the one with this digest, if the corpus gives that now.
+/// Otherwise it stays as it is, since it may be another job's, and the result is `None`.
+pub fn remake(
+    location: &Location,
+    manifest_path: &Path,
+    selection: &Selection,
+    digest: [u8; 32],
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Option<Manifest>, CorpusError> {
+    let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
+    let options = IndexOptions { refresh: true, selection: selection.clone(), staging: None };
+    let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
+    location.refuse_path_inside("manifest", manifest_path)?;
+    refuse_planted(manifest_path).map_err(&failed)?;
+    let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
+    let draft = match &storage {
+        Storage::Synthetic(synthetic) => synthetic::index(synthetic, &draft_path, &meter)?,
+        Storage::Files(source) => {
+            files::index(&**source, existing(manifest_path)?, &draft_path, &options, &meter)?
+        }
+    };
+    if draft.digest() != digest {
+        return fs::remove_file(&draft_path).map(|()| None).map_err(&failed);
+    }
+    fs::rename(&draft_path, manifest_path).map_err(&failed)?;
+    Manifest::open(manifest_path).map(Some)
 }
 
 fn open_or_make(

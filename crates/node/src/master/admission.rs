@@ -87,6 +87,9 @@ impl Master {
         if let Err(error) = Membership::check_name(name) {
             return Some(Order::Refused(error.to_string()));
         }
+        if let RoleInfo::Worker { remembered, seal, .. } = role {
+            self.note_job_of(name, remembered.as_ref(), *seal);
+        }
         let spec = &self.record.state.spec;
         match role {
             RoleInfo::Sender { corpus } if *corpus != spec.corpus => {
@@ -96,7 +99,11 @@ impl Master {
                     self.record.corpus.selection
                 );
                 let is_mistaken = *term_seen == 0 && self.hears_quorum(now);
-                Some(if is_mistaken { Order::Refused(line) } else { Order::WrongJob(line) })
+                Some(if is_mistaken {
+                    Order::OtherCorpus { corpus: spec.corpus, line }
+                } else {
+                    Order::WrongJob(line)
+                })
             }
             RoleInfo::Worker { remembered: Some(state), .. } if state.spec.id() != self.job => {
                 Some(Order::WrongJob(format!(

@@ -32,6 +32,7 @@ mod exchange;
 mod launch;
 mod namesakes;
 mod orders;
+mod other_job;
 mod outage;
 mod pace;
 mod quorum;
@@ -103,12 +104,22 @@ pub struct MasterConfig {
     pub objection_to_founding: Option<String>,
 }
 
+impl MasterConfig {
+    /// What a master starts from if it has found no record.
+    pub fn blank_record(&self) -> Record {
+        let roster = Roster { run: self.incarnation, ..Roster::first(self.members.clone()) };
+        let record = Record::new(0, JobState::new(self.spec.clone(), roster, None));
+        Record { is_in_doubt: true, corpus: self.corpus.clone(), ..record }
+    }
+}
+
 pub struct Master {
     record: Record,
     ledger: Box<dyn Ledger>,
     job: JobId,
     sealer: Sealer,
     objection_to_founding: Option<String>,
+    other_job: other_job::OtherJob,
     /// Those that it was started with.
     given_members: Membership,
     launch: Option<OwnLaunch>,
@@ -160,9 +171,11 @@ impl Master {
         mut ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
+        let mut record = found.unwrap_or_else(|| config.blank_record());
+        record.check_job(&config.spec)?;
+        record.check_launch(config.launch)?;
         let MasterConfig {
             incarnation,
-            spec,
             members,
             launch,
             link,
@@ -170,19 +183,9 @@ impl Master {
             evict_after,
             sealer,
             objection_to_founding,
+            ..
         } = config;
         let own_launch = launch.map(|id| OwnLaunch::new(id, members.clone()));
-        let mut record = match found {
-            Some(record) => {
-                record.check_job(&spec)?;
-                record.check_launch(launch)?;
-                record
-            }
-            None => {
-                let roster = Roster { run: incarnation, ..Roster::first(members.clone()) };
-                Record { is_in_doubt: true, ..Record::new(0, JobState::new(spec, roster, None)) }
-            }
-        };
         (record.link, record.corpus) = (link, corpus);
         record.is_in_doubt |= ledger.was_found_behind();
         let found_term = record.term;
@@ -191,6 +194,7 @@ impl Master {
             job: record.state.spec.id(),
             sealer,
             objection_to_founding,
+            other_job: Default::default(),
             given_members: members,
             launch: own_launch,
             election: Election::new(incarnation, found_term),

@@ -58,6 +58,12 @@ impl Record {
         Self { term, state, is_in_doubt, sealed_under, voided, link, corpus, epochs, events }
     }
 
+    /// Whether it holds nothing but the settings that its master was started with.
+    pub fn is_blank(&self) -> bool {
+        let JobState { roster, release, .. } = &self.state;
+        self.term == 0 && self.voided.is_empty() && release.is_none() && roster.version == 1
+    }
+
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
         if self.state.spec.id() == spec.id() {
             return Ok(());

@@ -189,6 +189,7 @@ impl MasterLink {
         match order {
             Order::Alive => {}
             Order::Refused(line) => out.fail(line),
+            order @ Order::OtherCorpus { .. } => return Some(order),
             Order::WrongJob(line) => self.pass_over(now, line, out),
             Order::NameIsTaken => self.voter.was_turned_away = true,
             Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),

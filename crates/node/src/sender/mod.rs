@@ -31,6 +31,7 @@ mod worker_links;
 use std::time::Duration;
 
 use bytes::Bytes;
+use reshuffle_corpus::CorpusError;
 use reshuffle_plan::{JobSpec, SizeProfile};
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
@@ -78,6 +79,7 @@ pub struct SenderConfig {
 pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
+    wanted_manifest: Option<[u8; 32]>,
     sizes: SizeProfile,
     memory: Memory,
     master: MasterLink,
@@ -106,6 +108,7 @@ impl Sender {
             incarnation: config.identity.incarnation,
             transport_kind: TransportKind::Relays,
             corpus: config.corpus,
+            wanted_manifest: None,
             sizes: config.sizes,
             memory: config.memory,
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
@@ -124,6 +127,11 @@ impl Sender {
             stream_bytes: 0,
             last_report: SenderReport::default(),
         }
+    }
+
+    /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
+    pub fn wanted_manifest(&self) -> Option<[u8; 32]> {
+        self.wanted_manifest
     }
 
     /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
@@ -166,6 +174,10 @@ impl Sender {
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.stream.abandon();
+            }
+            Order::OtherCorpus { corpus, line } => {
+                self.wanted_manifest = Some(corpus);
+                out.fail(line);
             }
             Order::StartGoal { goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
@@ -232,6 +244,9 @@ impl Sender {
         if let BatchKind::Stream(_) | BatchKind::Fetch { .. } = batch.kind
             && let Err(error) = self.read_errors.record(now, &mut batch)
         {
+            if matches!(error, CorpusError::BadManifest { .. }) {
+                self.wanted_manifest = Some(self.corpus);
+            }
             return out.fail(error);
         }
         match batch.kind {

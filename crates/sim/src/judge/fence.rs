@@ -69,6 +69,7 @@ fn binds(order: &Order) -> bool {
         order,
         Order::Alive
             | Order::Refused(_)
+            | Order::OtherCorpus { .. }
             | Order::WrongJob(_)
             | Order::NameIsTaken
             | Order::Status(_)

@@ -85,6 +85,12 @@ impl Candidate {
         }
     }
 
+    /// The job that has begun under this one's name, if that is another.
+    pub fn other_job(&self) -> Option<JobSpec> {
+        let record = self.etcd_record().ok()??;
+        (!record.is_blank() && record.check_job(&self.spec).is_err()).then_some(record.state.spec)
+    }
+
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self) -> Result<Option<Leadership>, Failure> {
@@ -156,6 +162,8 @@ impl Candidate {
     /// The later of the local record and etcd's, with the higher of their terms. The local one is ahead if etcd
     /// was wiped, or put back from a snapshot.
     fn newest(&self, shared: Option<Record>) -> Result<Option<Record>, Exit> {
+        // A master that had guessed wrong at its job may have left one.
+        let shared = shared.filter(|record| !record.is_blank() || record.check_job(&self.spec).is_ok());
         let mut records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
         records.iter().try_for_each(|record| record.check_launch(self.launch))?;

@@ -1,0 +1,22 @@
+# A node clung to a manifest or a scheme that was not its job's
+
+Found by a tester of the core. Cases: `sender_keeps_a_stale_manifest`, `replacement_indexes_a_changed_corpus`, `damaged_manifest_ends_the_sender` and `replacement_forgets_the_scheme`.
+
+**How it showed.** The job waited for ever, and no restart helped.
+
+- The corpus had grown between two jobs. A sender on a machine of its own exited with 2 at each start, and was told to give the flags that it had.
+- A master or sender was replaced while a stray file lay in the corpus. It stayed refused after the file was taken away.
+- One byte of a sender's manifest was flipped, and the sender exited with 2.
+- A job that had begun with `ring` went on under `--transport peers`. A master that lost its folder took `lookahead`, and so was another job's.
+
+**Cause.** A manifest is only a cache, and a blank record only a guess. Both were taken for the truth about the job.
+
+**Fix.** The job's digest decides. `remake` indexes again, hashing only the files that differ, and replaces the manifest only if the result has that digest: it may be another job's.
+A master has the digest in its record, and a sender gets it with its refusal (`Order::OtherCorpus`).
+
+A master whose record is blank takes the digest, and the scheme unless one is named, from etcd or from sealed copies of most of its workers (`master_guess.rs`). It saves a blank record of that job
+and starts again in the same process, so that the election knows nothing of this. A minority has no say, or one leftover folder would choose a new job's shuffle. Nor has anyone under `reshuffle run`, whose launch decides.
+
+**Cost.** A sender of the wrong corpus lists it before it exits. A blank master whose workers have another corpus lists its own again and again, for at most a tenth of its time, and answers nobody meanwhile.
+
+**Tests.** `tests/test_replacements.py`.
