@@ -178,6 +178,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
+- [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

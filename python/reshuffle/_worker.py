@@ -134,7 +134,7 @@ class Worker:
         return self._native_worker().identify(timeout)[0]
 
     def job(self, timeout: float | None = None) -> Job | None:
-        """The job as it stands, or None if the worker has not yet heard from a master."""
+        """The job as it stands, or None if the worker has yet to hear from a master and catch up."""
         job = self._native_worker().identify(timeout)[1]
         return Job(*job) if job else None
 

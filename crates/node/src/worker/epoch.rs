@@ -41,7 +41,7 @@ pub struct EpochState {
     pub goal: Option<Goal>,
     /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
     is_directed: bool,
-    /// That master may be as far out of date, so no trainer is handed a slice at its word yet.
+    /// That master may be as far out of date, so no trainer is handed a slice, or told anything, at its word yet.
     pub may_be_misled: bool,
     /// What the cache is, or is about to be, planned for.
     target: Option<Target>,

@@ -196,7 +196,8 @@ impl Worker {
         let state = self.state.as_ref().filter(|state| state.is_directed());
         match message::decode(body) {
             Ok(Request::Identify) => {
-                out.send(link, &Response::Identity { name: self.name.clone(), job: state.map(summary) });
+                let job = state.filter(|state| !state.may_be_misled).map(summary);
+                out.send(link, &Response::Identity { name: self.name.clone(), job });
             }
             Ok(Request::Discard { lease, positions }) => {
                 if let (Some(state), Some(cache)) = (state, self.storage.cache_mut()) {

@@ -263,6 +263,21 @@ fn a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_u
 }
 
 #[test]
+fn a_worker_that_lists_several_masters_describes_no_job_and_expires_no_slice_before_it_has_caught_up() {
+    const LOADER: LinkId = LinkId(1001);
+    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
+    let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.say(TRAINER, &Request::Identify);
+    stage.say(LOADER, &Request::Reopen { lease: 7 });
+    assert_eq!(stage.first_answer(LOADER), None);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Identity { job: None, .. })));
+    stage.order(Order::CaughtUp);
+    assert_eq!(stage.first_answer(LOADER), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
 fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_large() {
     for goal in [None, to_epoch_8().map(|goal| Goal { stream: Stream::Fill, ..goal })] {
         let hold_one = |config: &mut WorkerConfig| config.disk = DiskLimit::Bytes(1);

@@ -25,7 +25,7 @@ impl TrainerSessions {
         state: &EpochState,
         cache: &mut SampleCache,
     ) -> Option<Answer> {
-        let refuse = |refusal| Some(Answer::Message(Response::Refused(refusal)));
+        let refuse = |refusal| (!state.may_be_misled).then_some(Answer::Message(Response::Refused(refusal)));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
             Request::Epoch { .. } if state.awaits_save || state.may_be_misled => return None,
