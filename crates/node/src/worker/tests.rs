@@ -266,7 +266,9 @@ fn a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_u
 fn a_worker_that_lists_several_masters_describes_no_job_and_expires_no_slice_before_it_has_caught_up() {
     const LOADER: LinkId = LinkId(1001);
     let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
-    let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
+    let disk = disk_with_the_corpus();
+    Stage::in_epoch_7(&disk);
+    let mut stage = Stage::start_with(&disk, |_| false, list_two).unwrap();
     stage.welcome();
     stage.release_epoch_7(to_epoch_8());
     stage.say(TRAINER, &Request::Identify);
