@@ -74,6 +74,12 @@ impl Record {
         }
     }
 
+    /// Whether it holds nothing but the settings that its master was started with.
+    pub fn is_blank(&self) -> bool {
+        let JobState { roster, release, .. } = &self.state;
+        self.term == 0 && self.voided.is_empty() && release.is_none() && roster.version == 1
+    }
+
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
         if self.state.spec.id() == spec.id() {
             return Ok(());
