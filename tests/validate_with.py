@@ -154,17 +154,36 @@ def with_a_language_model():
         tokens = torch.randint(50, (8,), generator=torch.Generator().manual_seed(number))
         return {"input_ids": tokens, "labels": tokens.where(torch.arange(8) < 2 + number % 7, -100)}
 
+    def label(key, _sample=None):
+        return tokenize(key) | {"labels": int(Path(key).stem) % 2}
+
+    class Generating(reshuffle.transformers.Trainer, transformers.Seq2SeqTrainer):
+        pass
+
+    def check(model, transform, kind=reshuffle.transformers.Trainer, **options):
+        split = reshuffle.torch.ValidationDataset(SOCKET, transform=transform)
+        whole = torch.utils.data.default_collate(
+            [transform(str(it)) for it in range(split.part.split_samples)]
+        )
+        arguments = transformers.Seq2SeqTrainingArguments(
+            FOLDER, use_cpu=True, per_device_eval_batch_size=2, **options
+        )
+        loss = kind(model, arguments, eval_dataset=split, compute_metrics=lambda _: {}).evaluate()[
+            "eval_loss"
+        ]
+        assert loss == pytest.approx(model.eval()(**whole).loss.item(), rel=1e-5), type(model)
+
     torch.manual_seed(0)
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1}
     model = transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=50, **sizes)).eval()
-    split = reshuffle.torch.ValidationDataset(SOCKET, transform=tokenize)
-    whole = torch.utils.data.default_collate([tokenize(str(it)) for it in range(split.part.split_samples)])
     for averages in (True, False):
-        arguments = transformers.TrainingArguments(
-            FOLDER, use_cpu=True, per_device_eval_batch_size=2, average_tokens_across_devices=averages
-        )
-        loss = reshuffle.transformers.Trainer(model, arguments, eval_dataset=split).evaluate()["eval_loss"]
-        assert loss == pytest.approx(model(**whole).loss.item(), rel=1e-5)
+        check(model, tokenize, average_tokens_across_devices=averages)
+    # These are given the count of labels, and the first passes it by.
+    check(transformers.BertForSequenceClassification(transformers.BertConfig(vocab_size=50, **sizes)), label)
+    check(transformers.GPT2LMHeadModel(transformers.GPT2Config(vocab_size=50, **sizes)), tokenize)
+    config = transformers.T5Config(vocab_size=50, d_model=8, d_ff=8, num_layers=1, decoder_start_token_id=0)
+    model = transformers.T5ForConditionalGeneration(config)
+    check(model, tokenize, Generating, predict_with_generate=True, generation_max_length=2)
 
 
 if __name__ == "__main__":

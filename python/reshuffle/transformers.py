@@ -4,14 +4,17 @@ import json
 import math
 import os
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import torch
 import transformers
 from accelerate import Accelerator
-from accelerate.utils import find_batch_size
+from accelerate.utils import extract_model_from_parallel, find_batch_size
 from torch.utils.data import DataLoader
+from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
 
@@ -53,6 +56,14 @@ def _is_whole(checkpoint: Path) -> bool:
         return not mark.exists() or mark.stat().st_mtime_ns < state.stat().st_mtime_ns
     except (FileNotFoundError, NotADirectoryError, ValueError):
         return False
+
+
+def _has_the_default_causal_loss(model: Any) -> bool:
+    """As GPT-2 has. The stock Trainer then counts each row's first label, which is never predicted."""
+    model = extract_model_from_parallel(model, keep_torch_compile=False)
+    model = model.get_base_model() if hasattr(model, "get_base_model") else model
+    is_causal = any(it.__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values() for it in type(model).__mro__)
+    return is_causal and getattr(model, "loss_type", None) is None
 
 
 class _Start(NamedTuple):
@@ -105,7 +116,7 @@ class Trainer(transformers.Trainer):
     _training_loader: EpochLoader | None = None
     _losses: _Losses | None = None
     _batch_samples = 0
-    _batch_labels: Any = None
+    _loss_shifts_labels = False
     _validation_loader: tuple[ValidationDataset[Any], ValidationLoader] | None = None
 
     def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
@@ -181,27 +192,29 @@ class Trainer(transformers.Trainer):
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
         if self._losses is None:
             return super().prediction_step(model, inputs, *args, **options)
-        self._batch_samples, self._batch_labels = find_batch_size(inputs), None
-        outputs = super().prediction_step(model, inputs, *args, **options)
+        self._batch_samples = find_batch_size(inputs)
+        with self._own_means():
+            labels = self._get_num_items_in_batch([inputs], self.args.device)
+            outputs = super().prediction_step(model, inputs, *args, **options)
         if outputs[0] is not None:
-            self._losses.add(
-                outputs[0], self._batch_samples if self._batch_labels is None else self._batch_labels
-            )
+            self._losses.add(outputs[0], self._batch_samples if labels is None else labels)
         return outputs
 
-    def _get_num_items_in_batch(self, *args: Any, **options: Any) -> Any:
-        """In an evaluation, makes a loss the mean over this rank's own labels, and notes their number."""
-        if self._losses is None:
-            return super()._get_num_items_in_batch(*args, **options)
-        averages, self.args.average_tokens_across_devices = self.args.average_tokens_across_devices, False
+    @contextmanager
+    def _own_means(self) -> Iterator[None]:
+        """Makes a loss the mean over this rank's own labels, whether or not the model takes their count."""
+        before = self.args.average_tokens_across_devices, self._loss_shifts_labels
+        self.args.average_tokens_across_devices = False
+        self._loss_shifts_labels |= _has_the_default_causal_loss(self.model)
         try:
-            own = self._batch_labels = super()._get_num_items_in_batch(*args, **options)
+            yield
         finally:
-            self.args.average_tokens_across_devices = averages
-        if own is None or not averages:
-            return own
-        # The stock Trainer multiplies the loss by the number of devices again.
-        return own * self.accelerator.num_processes * max(self.args.n_gpu, 1)
+            self.args.average_tokens_across_devices, self._loss_shifts_labels = before
+
+    def _get_num_items_in_batch(self, *args: Any, **options: Any) -> Any:
+        """The stock count is divided among tensor-parallel ranks, though each has the whole loss."""
+        count = super()._get_num_items_in_batch(*args, **options)
+        return count if self._losses is None or count is None else count * self.get_tp_size()
 
     def _gather_uneven(self, tensors: Any) -> Any:
         """Repeats a batch's loss for each of its samples. The stock loop takes the batch for full."""
