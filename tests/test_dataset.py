@@ -119,6 +119,47 @@ def test_a_stateful_loader_resumes_at_the_exact_sample(up, options, steps):
     assert dataset.part.epoch == 1
 
 
+class Beside(torch.utils.data.Dataset):
+    """Has samples of its own before the dataset's, and keeps that one's state within its own."""
+
+    def __init__(self, dataset):
+        self.dataset = dataset
+
+    def __len__(self):
+        return 3 * BATCH + len(self.dataset)
+
+    def __getitem__(self, index):
+        return (f"own{index}", b"") if index < 3 * BATCH else self.dataset[index - 3 * BATCH]
+
+    def state_dict(self):
+        return {"inner": self.dataset.state_dict()}
+
+    def load_state_dict(self, state):
+        self.dataset.load_state_dict(state["inner"])
+
+
+@pytest.mark.parametrize("batches", [0, 2])
+@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped"])
+def test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_end(up, way, batches):
+    def open_loader():
+        dataset = dataset_on(cluster, tail="pad", check_reads=way != "unchecked")
+        read = Beside(dataset) if way == "wrapped" else dataset
+        return dataset, StatefulDataLoader(read, BATCH, shuffle=way == "shuffled")
+
+    cluster = up(1)
+    dataset, loader = open_loader()
+    dataset.set_epoch(0)
+    first = keys_of(itertools.islice(loader, len(loader)))
+    dataset.set_epoch(1)
+    got = keys_of(itertools.islice(loader, batches)) if batches else []
+    state = copy.deepcopy(loader.state_dict())
+
+    dataset, loader = open_loader()
+    load_loader_state(loader, state)
+    dataset.set_epoch(1)
+    assert sorted(got + keys_of(loader)) == sorted(first)
+
+
 @pytest.mark.parametrize(("tail", "after_the_end"), [("drop", 1), ("pad", 1), ("uneven", 0)])
 def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, after_the_end):
     cluster = up(1)

@@ -5,6 +5,7 @@ import logging
 import os
 import sys
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar, get_args
 
@@ -16,7 +17,7 @@ from reshuffle.torch import _state
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._loader import is_accelerates_own_count
+from reshuffle.torch._loader import current_iterator, is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -43,6 +44,14 @@ class Cursor(NamedTuple):
     @property
     def has_epoch(self) -> bool:
         return self.lease != 0
+
+
+class LastRead(NamedTuple):
+    """By a loader, in this process. If reads are not checked, it may be anyone's."""
+
+    place: object
+    """Names the epoch and the start."""
+    fetcher: "weakref.ref[Any] | None"
 
 
 class Dataset(WorkerDataset[T]):
@@ -105,6 +114,7 @@ class Dataset(WorkerDataset[T]):
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
         self._steps_at_resume: int | None = None
+        self._last_read: LastRead | None = None
         # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
         self._asked_epoch: int | None = None
         self._accelerate_count: int | None = None
@@ -244,6 +254,8 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
+        if consumed is None and self._is_asked_by_an_earlier_pass(part, start):
+            consumed = 0
         length = len(self._positions(part))
         if self._checks and consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
@@ -256,6 +268,7 @@ class Dataset(WorkerDataset[T]):
         """
         self._part_from_other_ranks()
         state = self._loaded_state = _state.loaded(state)
+        self._last_read = None
         if not self._cursor.get().has_epoch:
             self._asked_epoch = state.get("resume_at", state.get("epoch"))
             return
@@ -271,7 +284,7 @@ class Dataset(WorkerDataset[T]):
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_slice": None, "_group": None}
+        return self.__dict__ | {"_slice": None, "_group": None, "_last_read": None}
 
     @property
     def _generation(self) -> int:
@@ -325,6 +338,16 @@ class Dataset(WorkerDataset[T]):
                 state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
 
+    def _is_asked_by_an_earlier_pass(self, part: Slice, start: int) -> bool:
+        """Whether a StatefulDataLoader is about to save a count that is of the epoch before."""
+        last = self._last_read
+        if last is None or last.place == (part.epoch, part.checkpoint, start):
+            return False
+        fetcher = getattr(current_iterator(), "_dataset_fetcher", None)
+        return fetcher is not None and (
+            last.fetcher() is fetcher if last.fetcher else fetcher.dataset is self
+        )
+
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
         if self._checks:
@@ -357,8 +380,11 @@ class Dataset(WorkerDataset[T]):
         if self._checks:
             self._checks.check_division(fetch, indices)
         part, start = self._current()
+        place = part.epoch, part.checkpoint, start
         if self._checks:
-            self._checks.check_one_epoch(fetch, (part.epoch, part.checkpoint, start))
+            self._checks.check_one_epoch(fetch, place)
+        if fetch or not self._checks:
+            self._last_read = LastRead(place, fetch and weakref.ref(fetch.fetcher))
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]

@@ -4,7 +4,7 @@ That loader tells its dataset of a state only at the next `iter()`, and never ho
 needs both before it asks for an epoch. This module is the only one that knows torchdata's private keys.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sized
 from typing import Any, cast
 
 from torch.utils.data import DataLoader, SequentialSampler
@@ -31,6 +31,10 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
             "as they were, call loader.load_state_dict() instead. For later states, give the wrapper a "
             "state_dict and a load_state_dict that call the dataset's"
         )
+    if state and _is_count_of_an_earlier_pass(state) and isinstance(loader.sampler, Sized):
+        load({})
+        cast(Any, dataset).load_state_dict(state["dataset_state"])
+        return
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
         load(state)
         return
@@ -57,6 +61,14 @@ def _is_bare_count(state: Mapping[str, Any]) -> bool:
     own, main = _parts(state)
     has_begun = main["_sampler_iter_yielded"] or state.get("_steps_since_snapshot")
     return own is None and bool(has_begun) and not state["_iterator_finished"]
+
+
+def _is_count_of_an_earlier_pass(state: Mapping[str, Any]) -> bool:
+    """Whether it is from just after `set_epoch`. The dataset then says itself that nothing has been read."""
+    if state.get("_iterator_finished") or not state.get("_sampler_iter_yielded"):
+        return False
+    own = (it for it in parts_of(state["dataset_state"]) if isinstance(it, dict) and "resume_at" in it)
+    return any(it.get("trained") == it["start"] for it in own)
 
 
 def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
