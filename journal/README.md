@@ -130,6 +130,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
+- [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
+- [A data module of another name lost the position](bug-a-renamed-data-module.md)
+- [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
+- [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
 - [A pass that began before `set_epoch` mixed two epochs](bug-pass-began-before-set-epoch.md)

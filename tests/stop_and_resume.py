@@ -368,7 +368,7 @@ def with_accelerate(run):
     return model
 
 
-def with_lightning(run):
+def with_lightning(run, by_hand=False):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -400,6 +400,21 @@ def with_lightning(run):
         def configure_optimizers(self):
             assert not reads_length_early or self.trainer.estimated_stepping_batches
             return Counting(self.model)
+
+    class ByHand(Module):
+        """Gradients are carried over from one epoch to the next."""
+
+        automatic_optimization = False
+
+        def training_step(self, batch, batch_idx):
+            self.manual_backward(self.model(**batch)["loss"])
+            is_last = self.trainer.is_last_batch and self.current_epoch == EPOCHS - 1
+            if (batch_idx + 1) % run.accumulation == 0 or is_last:
+                self.optimizers().step()
+                self.optimizers().zero_grad()
+
+        def on_validation_model_zero_grad(self):
+            pass
 
     class Events(lightning.Callback):
         def on_exception(self, trainer, *_):
@@ -435,7 +450,7 @@ def with_lightning(run):
         devices=dist.get_world_size(),
         max_epochs=EPOCHS,
         max_steps=max_steps,
-        accumulate_grad_batches=run.accumulation,
+        accumulate_grad_batches=1 if by_hand else run.accumulation,
         val_check_interval=chance.choice([1.0, 2]),
         limit_val_batches=chance.choice([0, 1]),
         reload_dataloaders_every_n_epochs=chance.choice([0, 0, 1]),
@@ -443,10 +458,14 @@ def with_lightning(run):
         callbacks=Events(),
         barebones=True,
     )
-    module = Module()
+    module = ByHand() if by_hand else Module()
     with suppress(Stop):
         trainer.fit(module, datamodule=DataModule(run.loader()), ckpt_path=path if is_resumed else None)
     return module.model
+
+
+def with_lightning_by_hand(run):
+    return with_lightning(run, by_hand=True)
 
 
 def with_transformers(run):
@@ -527,8 +546,8 @@ def check(train, folder, socket, seed):
 def main():
     framework, folder, seeds, *sockets = sys.argv[1:]
     warnings.simplefilter("ignore")
-    if framework in ("accelerate", "lightning", "transformers"):
-        importlib.import_module(f"reshuffle.{framework}")
+    if (package := framework.partition("_")[0]) in ("accelerate", "lightning", "transformers"):
+        importlib.import_module(f"reshuffle.{package}")
     gc.freeze()  # keeps those collections short
     dist.init_process_group("gloo")
     socket = sockets[dist.get_rank() * len(sockets) // dist.get_world_size()]

@@ -1053,3 +1053,83 @@ def test_accelerates_position_is_exact_under_a_wrapper_that_fetches_ahead(open_d
         if accelerator.sync_gradients:
             stepped_on = len(loop.model.trained_on)
         assert samples_before(loader) == stepped_on
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("change", ["name", "state"])
+@pytest.mark.parametrize("reads_length_early", [False, True])
+def test_lightning_resumes_whatever_a_subclass_does_to_its_state(
+    lightning_parts, open_dataset, order, tmp_path, change, reads_length_early
+):
+    from reshuffle.lightning import DataModule
+
+    make_trainer, make_module, _ = lightning_parts
+
+    class Scheduled(make_module):
+        def configure_optimizers(self):
+            assert not reads_length_early or self.trainer.estimated_stepping_batches
+            return super().configure_optimizers()
+
+    class Own(DataModule):
+        def state_dict(self):
+            return {"own": 1}
+
+        def load_state_dict(self, state):
+            assert state == {"own": 1}
+
+    trainer, module, resumed = make_trainer(max_steps=17), Scheduled(), Scheduled()
+    trainer.fit(module, (Own if change == "state" else DataModule)(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, Own(DataLoader(open_dataset(), 8)), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(("limit", "steps_at_start"), [(1.0, False), (7, False), (1.0, True)])
+def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
+    open_dataset, tmp_path, limit, steps_at_start
+):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.steps = torch.nn.Parameter(torch.zeros(101))
+            self.register_buffer("ends", torch.zeros(()))
+
+        def training_step(self, batch, batch_idx):
+            self.manual_backward(-self.steps[batch["x"]].sum())
+            if (batch_idx + 1) % 5 == 0 or (self.trainer.is_last_batch and self.current_epoch):
+                self.step()
+            if self.trainer.ckpt_path is None and self.current_epoch and batch_idx in (0, 5):
+                self.trainer.save_checkpoint(tmp_path / f"batch{batch_idx}.ckpt")
+
+        def step(self):
+            self.optimizers().step()
+            self.optimizers().zero_grad()
+
+        def on_train_epoch_start(self):
+            if steps_at_start:
+                self.step()
+
+        def on_train_epoch_end(self):
+            self.ends += 1
+            if self.trainer.ckpt_path is None:
+                self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def fit(checkpoint=None):
+        options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
+        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
+        trainer.fit(module, DataModule(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        return module.steps.tolist(), module.ends.item()
+
+    unbroken = fit()
+    for name in ("epoch0", "batch0", "batch5", "epoch1"):
+        assert fit(tmp_path / f"{name}.ckpt") == unbroken, name

@@ -10,7 +10,8 @@ from stop_and_resume import SAMPLES
 
 
 @pytest.mark.parametrize(
-    "framework", ["dataset", "epoch_loader", "wrappers", "accelerate", "lightning", "transformers"]
+    "framework",
+    ["dataset", "epoch_loader", "wrappers", "accelerate", "lightning", "lightning_by_hand", "transformers"],
 )
 def test_each_sample_reaches_the_weights_once_an_epoch(up, tmp_path, pytestconfig, framework):
     write_corpus(tmp_path / "numbers", SAMPLES, 100)

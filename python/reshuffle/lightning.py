@@ -1,7 +1,8 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
-from collections.abc import Mapping
-from dataclasses import asdict
+from collections.abc import Iterator, Mapping
+from dataclasses import asdict, fields
+from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
@@ -10,8 +11,9 @@ from lightning.pytorch.core.optimizer import _MockOptimizer
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
+from reshuffle.torch._loader import is_read_by
 from reshuffle.torch._readers import Position
-from reshuffle.torch._steps import count_steps
+from reshuffle.torch._steps import count_steps, step_watch
 
 __all__ = ["DataModule"]
 
@@ -28,10 +30,18 @@ class DataModule(LightningDataModule):
         super().__init__()
         self._loader = loader
         self._epochs: _TrainerLoader | None = None
+        self._has_loaded = False
         # Only then, since a data module that has this hook hides the model's own.
         if validation is not None:
             self._validation = validation
             self.val_dataloader = self._validation_loader  # type: ignore[method-assign]
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        super().__setattr__(name, value)
+        # Only this comes before a checkpoint is loaded, whichever hooks a subclass overrides.
+        if name == "trainer" and isinstance(value, Trainer):
+            connector: Any = value._checkpoint_connector
+            connector.restore_datamodule = partial(_restore_data_module, value)
 
     def train_dataloader(self) -> EpochLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
@@ -71,10 +81,31 @@ class DataModule(LightningDataModule):
         trainer = self.trainer
         if trainer is None or trainer.state.fn != "fit" or trainer.state.stopped:
             return
+        if "reshuffle" not in state_dict:
+            return  # a subclass's own
+        self._has_loaded = True
         self._loader_for(trainer).load_state_dict(state_dict["reshuffle"])
         # Lightning loads these next.
         if loops := trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
             _align(loops["fit_loop"], Position(**state_dict["reshuffle"]))
+
+
+def _restore_data_module(trainer: Trainer) -> None:
+    """Lightning hands on a state only if the class has kept its name, and a subclass may not pass it on."""
+    connector, data = trainer._checkpoint_connector, getattr(trainer, "datamodule", None)
+    if isinstance(data, DataModule):
+        data._has_loaded = False
+    type(connector).restore_datamodule(connector)
+    if isinstance(data, DataModule) and not data._has_loaded:
+        DataModule.load_state_dict(data, _saved_state(connector._loaded_checkpoint))
+
+
+def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
+    """A data module's under any name, or else the one that Lightning has saved of our loader."""
+    states = [it.get("reshuffle") for it in checkpoint.values() if isinstance(it, dict)]
+    states += checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
+    names = {it.name for it in fields(Position)}
+    return next(({"reshuffle": it} for it in states if isinstance(it, dict) and it.keys() == names), {})
 
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:
@@ -103,6 +134,11 @@ def _align(counts: dict[str, Any], position: Position) -> None:
     tells where a checkpoint was saved by the differences between its counts, which some resumes skew.
     """
     epochs, batches = counts["epoch_progress"], counts["epoch_loop.batch_progress"]
+    # The last batches of one epoch may lead the next, which is then the Trainer's.
+    if loop_epoch := position.split_loop_epoch()[1]:
+        position = Position(loop_epoch)
+    elif position.is_over and epochs["current"]["started"] > position.epoch + 1:
+        position = Position(position.epoch + 1)
     done, total = epochs["current"]["processed"], batches["total"]
     is_at_batch_end = batches["current"]["completed"] < batches["current"]["processed"]
     is_under_way = epochs["current"]["started"] > done
@@ -145,6 +181,20 @@ class _TrainerLoader(EpochLoader):
             return False
         return (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
 
+    def __iter__(self) -> Iterator[Any]:
+        # Batches that had had no step lead the pass of the Trainer's epoch. A peek ends with them.
+        while True:
+            start = self._start
+            yield from self._rest_of_epoch()
+            if start.epoch >= self._loop_epoch or not is_read_by("lightning."):
+                return
+            if self._start is start:
+                self._move_past()
+
+    def state_dict(self) -> dict[str, Any]:
+        epoch = self._epochs_done() if self._leaves_gradients() else 0
+        return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
+
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         super().load_state_dict(state)
         self.has_trained = False
@@ -159,6 +209,18 @@ class _TrainerLoader(EpochLoader):
             return int(trainer.fit_loop.epoch_loop.batch_progress.state_dict()["total"]["processed"])
         return trainer.global_step + steps
 
+    def _epochs_done(self) -> int:
+        return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
+
+    def _leaves_gradients(self) -> bool:
+        """Whether a module that steps by hand has gone through its epoch, and has yet to step on the last."""
+        trainer, work = self.trainer, step_watch().work()
+        if not self.has_trained or trainer.lightning_module.automatic_optimization:
+            return False
+        batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
+        is_through = self._pass is not None and batches >= trainer.num_training_batches
+        return is_through and work.passes > work.passes_at_step and not self._position().is_over
+
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
         return int(most) if most < len(self) else None
@@ -166,7 +228,7 @@ class _TrainerLoader(EpochLoader):
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
         if loop._combined_loader and self in loop._combined_loader.flattened:
-            self._wait_for(loop.epoch_progress.state_dict()["current"]["processed"])
+            self._wait_for(self._epochs_done())
         type(loop).on_run_start(loop)
 
     def _wait_for(self, epoch: int) -> int:
@@ -180,8 +242,16 @@ class _TrainerLoader(EpochLoader):
         return 0
 
     def _start_epoch(self, epoch: int) -> None:
+        # Gradients that wait for this epoch's first step keep the position in the one before.
+        waiting = self._position() if epoch == self._start.epoch + 1 and self._leaves_gradients() else None
+        if waiting:
+            self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
         self.has_trained = True
+        if waiting:
+            self._settled, self._loop_epoch = waiting, epoch
+        elif self._start.epoch < self._loop_epoch:
+            loop.epoch_loop.restarting = True
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:

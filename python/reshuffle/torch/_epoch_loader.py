@@ -98,7 +98,8 @@ class EpochLoader:
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
         self._undo_peek_beyond()
-        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * len(self)
+        whole = self._most_batches() or len(self)
+        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
 
     def __iter__(self) -> Iterator[Any]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
@@ -198,7 +199,11 @@ class EpochLoader:
         """Whether a peek has gone through the batches that lead a resumed pass, and into its own epoch."""
         if not (self._loaded and self._pass and self._loaded.epoch < self._start.epoch == self._loop_epoch):
             return False
-        return self._position() == self._loaded and self._readers.has_only_peeked(self._pass)
+        return (
+            not self._is_led
+            and self._position() == self._loaded
+            and self._readers.has_only_peeked(self._pass)
+        )
 
     def _undo_peek_beyond(self) -> None:
         self._catch_up()

@@ -183,6 +183,12 @@ def callers() -> Iterator[FrameType]:
     return (it for it in _stack() if not _module(it).startswith(PASSED_THROUGH))
 
 
+def is_read_by(package: str) -> bool:
+    """Whether the code that asks for a batch is that package's."""
+    frame = next(callers(), None)
+    return frame is not None and _module(frame).startswith(package)
+
+
 def current_place() -> int:
     """The same number whenever the program is at the same instruction, by way of the same calls."""
     return hash(tuple((it.f_code, it.f_lineno) for it in callers()))
