@@ -166,6 +166,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ### Masters
 
 - [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
+- [A start of `up` that failed undid a change of membership](bug-a-failed-start-undid-a-change.md)
 - [A save counted though its disk was gone](bug-a-save-on-a-lost-disk.md)
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
@@ -190,6 +191,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Writes followed another user's links](bug-planted-folders.md)
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
+- [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [A stranger stopped a node that restarted](bug-stranger-stopped-a-restarted-node.md)
@@ -201,6 +203,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
+- [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
