@@ -126,6 +126,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Batches that a loop passed over were taken for ones fetched ahead](bug-batches-passed-over.md)
 - [A right program could notice that its loader looked at it](bug-a-program-noticed-the-loaders-looks.md)
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
+- [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)

@@ -794,6 +794,100 @@ def test_every_position_is_exact_under_a_wrapper_that_fetches_ahead(
         assert samples_before(loader) == len(loop.stepped_on)
 
 
+def loader_that_raises(dataset, bad, error=OSError, **options):
+    """A DataLoader of batches of 8, of which each raises that has one of these samples."""
+    decode = dataset.transform
+
+    def transform(key, sample):
+        if int(Path(key).stem) in bad:
+            raise error(key)
+        return decode(key, sample)
+
+    dataset.transform = transform
+    return DataLoader(dataset, 8, **options)
+
+
+def passing_over_errors(loader):
+    batches = iter(loader)
+    while True:
+        try:
+            yield next(batches)
+        except OSError:
+            continue
+        except StopIteration:
+            return
+
+
+def good_batches(order, bad):
+    """Where each begins in the order of all epochs, and its samples."""
+    starts = [start for first in range(0, len(order), 101) for start in range(first, first + 101, 8)]
+    batches = {start: order[start:end] for start, end in pairwise([*starts, len(order)])}
+    return {start: batch for start, batch in batches.items() if not bad & set(batch)}
+
+
+def prepared_by_us(loader):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    return prepare(Accelerator(cpu=True), loader)
+
+
+@pytest.mark.parametrize(("wrap", "processes"), [(EpochLoader, 0), (EpochLoader, 2), (prepared_by_us, 0)])
+@pytest.mark.parametrize("lead", [0, 2])
+def test_a_loop_may_pass_over_batches_that_raise(open_dataset, order, wrap, processes, lead):
+    bad = {order[0], order[40], order[48], order[100]}
+    loader, loop = wrap(loader_that_raises(open_dataset(), bad, num_workers=processes)), Loop()
+    good = good_batches(order, bad)
+    for _ in range(EPOCHS):
+        for batch in fetch_ahead(passing_over_errors(loader), lead) if lead else passing_over_errors(loader):
+            loop.train(batch)
+            before = samples_before(loader)
+            assert loop.stepped_on == [it for start in good if start < before for it in good[start]]
+    assert loop.stepped_on == [it for batch in good.values() for it in batch]
+
+
+@pytest.mark.parametrize("steps", [False, True])
+def test_a_run_that_a_bad_batch_ends_resumes_at_it(open_dataset, order, steps):
+    loader, loop = EpochLoader(loader_that_raises(open_dataset(), {order[40]})), Loop()
+    with pytest.raises(OSError, match="bin"):  # noqa: PT012
+        for batch in loader:
+            if steps:
+                loop.train(batch)
+    assert samples_before(loader) == 40
+
+
+def test_a_resume_may_have_only_a_bad_batch_left(open_dataset, order):
+    bad = {order[100]}
+    saver, loop = EpochLoader(loader_that_raises(open_dataset(), bad)), Loop()
+    for batch in passing_over_errors(saver):
+        loop.train(batch)
+    loader = EpochLoader(loader_that_raises(open_dataset(), bad))
+    loader.load_state_dict(saver.state_dict())
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in passing_over_errors(loader):
+            loop.train(batch)
+    assert loop.stepped_on == [it for batch in good_batches(order, bad).values() for it in batch]
+
+
+def test_a_pass_that_was_interrupted_does_not_seem_to_be_over(open_dataset, order):
+    batches = iter(EpochLoader(loader_that_raises(open_dataset(), {order[0]}, KeyboardInterrupt)))
+    with pytest.raises(KeyboardInterrupt):
+        next(batches)
+    with pytest.raises(reshuffle.Error, match="cannot go on after KeyboardInterrupt"):
+        next(batches)
+
+
+def pass_over_a_bad_batch_in_one_replica(_, socket):
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader = EpochLoader(loader_that_raises(dataset, {7}), dp_rank=0)
+    assert len(list(passing_over_errors(loader))) == len(loader) - 1
+
+
+def test_every_rank_of_a_replica_passes_over_a_bad_batch(up, tmp_path):
+    run_group(tmp_path, pass_over_a_bad_batch_in_one_replica, [up(1).socket("w0")] * 2)
+
+
 def test_a_batch_that_is_fetched_between_a_backward_pass_and_its_step_is_not_counted(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
     batch = next(batches := iter(loader))

@@ -1,7 +1,7 @@
 """Training with Accelerate: see docs/accelerate.md. Needs the `accelerate` extra."""
 
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -11,6 +11,7 @@ from accelerate.utils import recursively_apply, send_to_device
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
+from reshuffle.torch._failures import Batches
 
 __all__ = ["data_parallel_rank", "gather_uneven", "prepare", "prepare_validation"]
 
@@ -87,7 +88,7 @@ class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
         self.gradient_state = accelerator.gradient_state
 
 
-def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) -> Iterator[Any]:
+def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) -> Generator[Any, None, None]:
     state = _PassState(accelerator)
     try:
         for number, batch in enumerate(batches, 1):
@@ -129,4 +130,4 @@ class _PreparedValidationLoader(ValidationLoader):
         self._accelerator = accelerator
 
     def __iter__(self) -> Iterator[Any]:
-        return _on_device(self._accelerator, super().__iter__(), len(self))
+        return Batches(_on_device(self._accelerator, self._attempts(), len(self)))

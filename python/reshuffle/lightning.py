@@ -1,6 +1,6 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Mapping
 from dataclasses import asdict, fields
 from functools import partial
 from types import SimpleNamespace
@@ -181,7 +181,7 @@ class _TrainerLoader(EpochLoader):
             return False
         return (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
 
-    def __iter__(self) -> Iterator[Any]:
+    def _next_pass(self) -> Generator[Any, None, None]:
         # Batches that had had no step lead the pass of the Trainer's epoch. A peek ends with them.
         while True:
             start = self._start

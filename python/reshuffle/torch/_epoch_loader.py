@@ -3,7 +3,7 @@
 import copy
 import json
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import asdict
 from typing import Any
 
@@ -14,6 +14,7 @@ from reshuffle import Error, StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._loader import Consumer, current_consumer, is_start_of_a_loop
 from reshuffle.torch._passes import PEEK_BATCHES
@@ -102,6 +103,9 @@ class EpochLoader:
         return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
 
     def __iter__(self) -> Iterator[Any]:
+        return Batches(self._next_pass())
+
+    def _next_pass(self) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         self._undo_peek_beyond()
         self._move_past_finished(current_consumer())
@@ -130,8 +134,12 @@ class EpochLoader:
                         f"the DataLoader ended after {reader.taken} of {len(current.turns)} batches; "
                         "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
                     ) from stop
-                self._readers.count_batch(reader, batch)
-                yield batch
+                if isinstance(batch, Failure):
+                    yield batch
+                    self._readers.count_failure(reader)  # only now, since the error may have ended the run
+                else:
+                    self._readers.count_batch(reader, batch)
+                    yield batch
             reader.has_run_out = True
 
     @uncompiled
@@ -293,7 +301,7 @@ class EpochLoader:
         if loader.persistent_workers and self._readers.is_being_read(current):
             loader = copy.copy(loader)
             loader._iterator = None
-        return self._replica.broadcast(loader, current.turns) if self._replica else iter(loader)
+        return self._replica.broadcast(loader, current.turns) if self._replica else attempts(loader)
 
     def _check_may_go_on(self, reader: Reader) -> None:
         if reader.over is not self._pass or reader.over.generation != self.dataset._generation:

@@ -16,6 +16,7 @@ import os
 import re
 import sys
 import threading
+import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import torch
+from torch._utils import ExceptionWrapper
 from torch.utils.data import BatchSampler, IterableDataset, RandomSampler, Sampler, Subset
 from torch.utils.data._utils.fetch import _IterableDatasetFetcher, _MapDatasetFetcher
 from torch.utils.data.dataloader import _BaseDataLoaderIter
@@ -31,6 +33,7 @@ from reshuffle.torch._frameworks import Framework, framework_of
 from reshuffle.torch._shared import Shared
 
 FETCH_CODE = (_MapDatasetFetcher.fetch.__code__, _IterableDatasetFetcher.fetch.__code__)
+RERAISE_CODE = ExceptionWrapper.reraise.__code__
 LOADER_MODULES = ("torch.utils.data.", "torchdata.", "accelerate.data_loader")
 PASSED_THROUGH = ("reshuffle.", "contextlib", "tqdm.", "torch._compile", "torch._dynamo.")
 # What the samplers of PyTorch, Accelerate and others call the number of ranks among which they divide.
@@ -122,6 +125,12 @@ def watch(iterator: Any, on_batch: Callable[[int], None], on_end: Callable[[int]
             raise
 
     iterator._next_data = next_data
+
+
+def is_error_of_one_batch(error: Exception) -> bool:
+    """Whether it was raised in making a batch, here or in a loader's process. The loader then moves on."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return any(it.f_code in FETCH_CODE or it.f_code is RERAISE_CODE for it in frames)
 
 
 def parts_of(wrapper: object) -> Iterator[object]:

@@ -86,6 +86,8 @@ class Reader:
     offset: int = 0
     """How many batches the pace had counted before this iterator's first."""
     taken: int = 0
+    failed: list[int] = field(default_factory=list)
+    """The numbers of those that raised. The loop has passed over them, and the pace never saw them."""
     trained: int = 0
     """How many of its batches the loop had worked on at the last optimizer step that was put down to it."""
     has_read_since_step: bool = False
@@ -119,7 +121,17 @@ class Reader:
         reader = self
         while reader.before and self.pace.used <= reader.offset:
             reader = reader.before
-        return reader, min(self.pace.used - reader.offset, reader.taken)
+        batches = self.pace.used - reader.offset
+        for number in reader.failed:
+            batches += number <= batches
+        return reader, min(batches, reader.taken)
+
+    def without_last(self, batches: int, last: int) -> int:
+        """How many of so many batches come before the `last` ones that did not raise."""
+        before = batches - last
+        for number in reversed(self.failed):
+            before -= before <= number < batches
+        return max(before, 0)
 
 
 class Readers:
@@ -196,6 +208,13 @@ class Readers:
             reader.has_read_since_step, reader.thread = True, threading.current_thread()
             self._readers = [reader, *(it for it in self._readers if it is not reader)]
 
+    def count_failure(self, reader: Reader) -> None:
+        with WORK_LOCK:
+            self._look()
+            reader.failed.append(reader.taken)
+            reader.taken += 1
+            self._readers = [reader, *(it for it in self._readers if it is not reader)]
+
     def position(self, accumulating: int) -> Position | None:
         """None if nothing has been trained on. `accumulating` batches are known not to have been."""
         self._look()
@@ -215,7 +234,7 @@ class Readers:
             return None
         # Updates by hand follow their backward pass at once.
         reader, batches = reader.in_use() if self._is_paced() else (reader, reader.taken)
-        return reader.over.position_after(max(batches - accumulating, 0))
+        return reader.over.position_after(reader.without_last(batches, accumulating))
 
     def epoch_in_use(self) -> int | None:
         """That of the batches which a wrapper still holds, if it may hold any."""
@@ -238,7 +257,7 @@ class Readers:
             return False
         if self._sees_steps and not self._trainer:
             return False
-        return not (reader.has_run_out and (pace.passes or pace.rounds) % pace.taken == 0)
+        return not (reader.has_run_out and (pace.passes or pace.rounds) % max(pace.taken, 1) == 0)
 
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))

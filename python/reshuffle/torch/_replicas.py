@@ -1,13 +1,14 @@
 """Ranks that hold one copy of the model between them, and so must train on the same batches."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable
 from dataclasses import dataclass
 from typing import Any
 
 import torch.distributed as dist
 
 from reshuffle import Error
+from reshuffle.torch._failures import attempts
 from reshuffle.torch._ranks import Ranks
 
 
@@ -52,12 +53,12 @@ class Replica:
         own_readers = [rank for _, rank in sorted(readers[dp_rank].items())]
         return cls(Ranks(local.index(dp_rank), len(local), by_worker), own_readers, layout, group)
 
-    def broadcast(self, loader: Iterable[Any], turns: range) -> Iterator[Any]:
-        """Yields the batches of these turns on every rank. Only the readers iterate over their `loader`."""
+    def broadcast(self, loader: Iterable[Any], turns: range) -> Generator[Any, None, None]:
+        """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`."""
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self.group)
         rank = dist.get_rank()
-        batches = iter(loader if rank in self.readers else ())
+        batches = attempts(loader if rank in self.readers else ())
         if rank in self.readers[: turns.start]:
             next(batches)  # trained on before a resume
         for turn in turns:

@@ -4,7 +4,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
@@ -12,6 +12,7 @@ from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Error, MembershipMismatch, Timeout, ValidationPart
 from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._failures import Batches, attempts
 from reshuffle.torch._ranks import POLL_S
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._validation_checks import ValidationChecks
@@ -168,4 +169,7 @@ class ValidationLoader:
         return len(self._turns)
 
     def __iter__(self) -> Iterator[Any]:
-        return self._replica.broadcast(self._loader, self._turns) if self._replica else iter(self._loader)
+        return Batches(self._attempts()) if self._replica else iter(self._loader)
+
+    def _attempts(self) -> Generator[Any, None, None]:
+        return self._replica.broadcast(self._loader, self._turns) if self._replica else attempts(self._loader)

@@ -1,0 +1,71 @@
+"""Lets a loop catch the error of one batch and go on to the next, as a DataLoader's iterator does.
+
+An exception ends each generator that it passes through, and an ended one looks like the end of the epoch.
+So such an error travels through ours as a value, and is raised at the last moment.
+"""
+
+import pickle
+import traceback
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+from reshuffle import Error
+from reshuffle.torch._loader import is_error_of_one_batch
+
+
+@dataclass
+class Failure:
+    """Stands in for a batch that raised."""
+
+    error: Exception
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Other ranks get the same error, if it can be sent."""
+        with suppress(Exception):
+            return Failure, (pickle.loads(pickle.dumps(self.error)),)
+        return Failure, (Error("".join(traceback.format_exception(self.error))),)
+
+
+def attempts(loader: Iterable[Any]) -> Generator[Any, None, None]:
+    """Yields each of a DataLoader's batches, or its `Failure`."""
+    batches = iter(loader)
+    while True:
+        try:
+            yield next(batches)
+        except StopIteration:
+            return
+        except Exception as error:
+            if not is_error_of_one_batch(error):
+                raise
+            yield Failure(error)
+
+
+class Batches(Iterator[Any]):
+    """Raises each `Failure` in its turn. After any other error, raises each time that it is asked."""
+
+    def __init__(self, attempts: Generator[Any, None, None]) -> None:
+        self._attempts = attempts
+        self._ended_by: str | None = None
+
+    def __next__(self) -> Any:
+        if self._ended_by:
+            raise Error(f"this pass cannot go on after {self._ended_by}; make a new iterator")
+        try:
+            batch = next(self._attempts)
+        except StopIteration:
+            raise
+        except BaseException as error:
+            self._ended_by = repr(error)
+            raise
+        if not isinstance(batch, Failure):
+            return batch
+        try:
+            raise batch.error
+        finally:
+            # The traceback has this frame, and would keep the pass open and its processes alive.
+            del self, batch
+
+    def close(self) -> None:
+        self._attempts.close()
