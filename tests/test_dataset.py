@@ -2,9 +2,11 @@
 
 import copy
 import itertools
+import signal
 import tracemalloc
 import warnings
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -15,7 +17,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
-from reshuffle.torch import Dataset, load_loader_state
+from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 
 BATCH = 8
 
@@ -348,3 +350,32 @@ def test_a_batch_holds_only_one_untransformed_sample_at_a_time(up, tmp_path):
         tracemalloc.stop()
     assert dict(items) == {key: len(sample) for key, sample in corpus.items()}
     assert peak_bytes < 4 * sample_bytes
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_a_dataset_waits_for_its_worker_at_any_point_of_a_run(up, monkeypatch, fault):
+    cluster = up(1)
+    dataset, resumed = dataset_on(cluster, tail="pad"), dataset_on(cluster, tail="pad")
+    impatient = Dataset(cluster.socket("w0"), tail="pad", timeout=0)
+    dataset.set_epoch(0)
+    resumed.load_state_dict(dataset.state_dict(consumed=BATCH))
+    monkeypatch.setattr("reshuffle.torch._base.STARTUP_TIMEOUT_S", 0.1)
+    if fault == "pause":
+        cluster.signal("w0", signal.SIGSTOP)
+    else:
+        cluster.kill("w0")
+    with ThreadPoolExecutor() as pool:
+        try:
+            with pytest.raises(reshuffle.Timeout):
+                len(impatient)
+            calls = [
+                pool.submit(resumed.set_epoch, 0),
+                pool.submit(lambda: EpochLoader(DataLoader(dataset_on(cluster, tail="pad"), BATCH))),
+            ]
+            assert not wait(calls, timeout=3).done
+        finally:
+            if fault == "pause":
+                cluster.signal("w0", signal.SIGCONT)
+            else:
+                cluster.restart("w0")
+    assert (len(resumed), len(calls[1].result())) == (101 - BATCH, 13)

@@ -169,6 +169,14 @@ def connect(
         local_ranks: How many there are. The worker moves to an epoch once all have asked for it.
         timeout: Seconds to wait for the socket to appear before raising `Unreachable`.
     """
+    worker = Worker(socket_path(socket), local_rank, local_ranks)
+    worker._native_worker().reach(timeout)
+    remember_worker(worker.socket)
+    return worker
+
+
+def socket_path(socket: str | os.PathLike[str] | None) -> str:
+    """Absolute, since the trainer may change directory later."""
     socket = socket or os.environ.get(SOCKET_VARIABLE)
     if not socket:
         raise ValueError(
@@ -181,8 +189,4 @@ def connect(
             f"{socket} is not a worker's socket; if it is your data, leave it out here, "
             f"and start this script with `reshuffle run --corpus {socket} -- COMMAND`"
         )
-    # Make the path absolute, since the trainer may change directory later.
-    worker = Worker(os.path.join(os.getcwd(), socket), local_rank, local_ranks)
-    worker._native_worker().reach(timeout)
-    remember_worker(worker.socket)
-    return worker
+    return os.path.join(os.getcwd(), socket)

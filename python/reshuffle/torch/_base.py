@@ -1,26 +1,35 @@
 """What the training and the validation dataset share: the local worker, and this rank's place at it."""
 
+import logging
 import os
 import time
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar, cast
 
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Job, Timeout, Worker, connect
+from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
+from reshuffle._worker import socket_path
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import Replica
 
 T = TypeVar("T")
+A = TypeVar("A")
 
+log = logging.getLogger("reshuffle")
+
+# How long a socket may take to appear. A worker that is there is waited for, with a warning this often.
 STARTUP_TIMEOUT_S = 60.0
 
 # This process's elastic datasets by their `id`, since a subclass may have no hash.
 waits_for_members: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
 # What any dataset has learnt from the default process group, by its worker's socket.
 _learnt: "weakref.WeakKeyDictionary[object, dict[str, Ranks]]" = weakref.WeakKeyDictionary()
+# The sockets that any dataset has reached.
+_reached: set[str] = set()
 
 
 class WorkerDataset(torch.utils.data.Dataset[T]):
@@ -35,7 +44,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     ) -> None:
         self.transform = transform
         self._timeout = timeout
-        self._socket = connect(socket, timeout=STARTUP_TIMEOUT_S).socket
+        self._socket = _reach(socket_path(socket))
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._needs_group = local is None
 
@@ -45,7 +54,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         """Learns the ranks from the process group, the first time that one exists. A collective call."""
         if self._needs_group and has_process_group():
-            self._ranks = Ranks.from_group(self._worker().name(STARTUP_TIMEOUT_S), group)
+            self._ranks = Ranks.from_group(self._await(Worker.name), group)
             self._needs_group = False
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
@@ -65,20 +74,29 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """Finds the ranks that share this one's `dp_rank`, and counts them as one. A collective call."""
         if dp_rank is None or not has_process_group():
             return None
-        if replica := Replica.gather(self._worker().name(STARTUP_TIMEOUT_S), dp_rank):
+        if replica := Replica.gather(self._await(Worker.name), dp_rank):
             self._ranks = replica.ranks
         return replica
 
     def _await_job(self) -> Job:
         """The job, once the worker has heard of it."""
-        deadline = time.monotonic() + STARTUP_TIMEOUT_S
-        while (job := self._worker().job(STARTUP_TIMEOUT_S)) is None:
-            if time.monotonic() > deadline:
-                raise Timeout(
-                    f"the worker at {self._socket} has not heard from a master; check that one runs"
-                )
+        return self._await(Worker.job)
+
+    def _await(self, ask: Callable[[Worker, float], A | None]) -> A:
+        """Waits as long as for an epoch, since a worker may be paused or restart at any point of a run."""
+        started = warned = time.monotonic()
+        while True:
+            problem = "does not answer"
+            with suppress(Timeout):
+                if (answer := ask(self._worker(), STARTUP_TIMEOUT_S)) is not None:
+                    return answer
+                problem = "has not heard from a master; check that one runs"
+            if (now := time.monotonic()) >= warned + STARTUP_TIMEOUT_S:
+                if self._timeout is not None and now >= started + self._timeout:
+                    raise Timeout(f"the worker at {self._socket} {problem}")
+                log.warning("still waiting: the worker at %s %s", self._socket, problem)
+                warned = now
             time.sleep(0.05)
-        return job
 
     def _checked_item(self, key: str, sample: bytes) -> T:
         try:
@@ -89,6 +107,17 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
 
     def _item(self, key: str, sample: bytes) -> T:
         return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
+
+
+def _reach(socket: str) -> str:
+    """Raises unless a worker listens there, or has done so before and may be restarting."""
+    try:
+        connect(socket, timeout=STARTUP_TIMEOUT_S)
+    except Unreachable:
+        if socket not in _reached:
+            raise
+    _reached.add(socket)
+    return socket
 
 
 def has_process_group() -> bool:
