@@ -181,6 +181,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
+- [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
+- [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

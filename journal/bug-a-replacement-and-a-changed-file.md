@@ -4,7 +4,7 @@
 
 **Cause.** A master with no record took itself for the first of a new job, which must refuse a changed corpus.
 
-**Fix.** It goes on with the manifest that it has, and exits with that error only if its first election shows that no node has had a master before.
+**Fix.** It goes on with the manifest that it has, and exits with that error only if its first election shows that no worker has had a master of this job. [That was first done wrongly](bug-a-new-job-on-an-old-manifest.md).
 
 **Cost.** A new job that is started by hand warns at once, but fails only when its workers have come.
 

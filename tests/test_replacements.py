@@ -128,3 +128,56 @@ def test_a_scheme_is_taken_neither_from_a_minority_nor_over_a_flag(up, is_named)
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 3)
     assert status_of(cluster, "m0")["spec"]["scheme"] == "lookahead"
+
+
+def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path):
+    """By hand. It leaves the relay and the sender, which keep no state, as they are."""
+    names = ["m0", *cluster.workers]
+    for name in names:
+        cluster.kill(name)
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    add_a_file(corpus, tmp_path / "corpus")
+    for name in names:
+        cluster.restart(name)
+
+
+def assert_refuses_the_added_file(cluster):
+    ended = wait_until(
+        lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "m0 exits or leads"
+    )
+    assert ended == 2
+    assert "stray was added" in cluster.log.read_text().rpartition("error: ")[2]
+
+
+def test_a_new_job_refuses_a_changed_corpus_each_time_whatever_nodes_run_on(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path)
+    for _ in range(2):
+        assert_refuses_the_added_file(cluster)
+        cluster.restart("m0")
+
+
+def test_a_new_job_that_was_refused_begins_once_the_corpus_is_indexed(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.kill("r0")
+    cluster.kill("s0")
+    start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path)
+    assert_refuses_the_added_file(cluster)
+    set_flag(cluster, "m0", "--manifest", index(tmp_path))
+    for name in ("m0", "r0", "s0"):
+        cluster.restart(name)
+    assert_whole(cluster.epoch(0), corpus | {"stray": b"stray"})
+
+
+def test_a_blank_master_takes_over_while_the_corpus_is_missing(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    away = (tmp_path / "corpus").rename(tmp_path / "away")
+    restart(cluster, "m0", wiped=True)
+    wait_until(
+        lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "m0 exits or leads"
+    )
+    assert cluster.exit_status("m0") is None
+    away.rename(tmp_path / "corpus")
+    assert_whole(cluster.epoch(7), corpus)

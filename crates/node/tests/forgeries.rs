@@ -9,7 +9,7 @@ use reshuffle_node::{
 };
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{GoalProgress, JobState, Order, Release, RoleInfo, Seal, Term, ToMaster, WorkerReport},
+    control::{GoalProgress, JobState, Order, Release, RoleInfo, Roster, Seal, Term, ToMaster, WorkerReport},
     election::{Ballot, Proposal, Voided, Voter},
 };
 
@@ -101,6 +101,26 @@ fn at_an_operators_word_a_blank_master_resumes_from_a_disk_with_no_seal_or_that_
         follow(&mut stage);
         assert_eq!((stage.status().leads, stage.status().epoch), (true, Some(3)));
     }
+}
+
+#[test]
+fn a_change_of_members_before_the_first_release_is_not_dropped_for_want_of_a_seal() {
+    let (_, state, _) = having_released(b"the key before");
+    let (first_members, members) = (Some(state.roster.members.clone()), Membership::numbered(2).unwrap());
+    let roster = Roster { version: 2, members, first_members, ..state.roster };
+    let mut stage = blank_master(OURS);
+    stage.greet(W0, "w0", remembering(Some(JobState::new(state.spec, roster, None)), None));
+    (0..10).for_each(|_| stage.wait());
+    assert!(stage.status().next.unwrap().blocked.is_some_and(|line| line.contains("keep --force")));
+}
+
+#[test]
+fn a_master_whose_credentials_are_from_a_backup_names_the_remedy() {
+    let (mut stage, state, _) = having_released(OURS);
+    stage.greet(LinkId(11), "w0", forged(state, None));
+    let is_advised =
+        |order| matches!(order, Order::WrongJob(line) if line.contains("the later ones, or new ones"));
+    assert!(stage.orders_to(LinkId(11)).any(is_advised));
 }
 
 #[test]

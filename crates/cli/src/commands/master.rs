@@ -81,10 +81,11 @@ pub fn run(args: Args) -> Result<()> {
     let (corpus, manifest_path) = args.corpus.resolve()?;
 
     let record = ledger.load().with_context(unreadable)?;
+    let job = args.job.resuming(record.as_ref().map(|record| record.state.spec.scheme));
+    let record = record.filter(|record| !record.is_blank());
     if let Some(record) = &record {
         corpus.check_against(&record.corpus)?;
     }
-    let job = args.job.resuming(record.as_ref().map(|record| record.state.spec.scheme));
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     // And a launch has only just listed it.
     let recorded = record.map(|record| record.state.spec);
@@ -107,9 +108,16 @@ pub fn run(args: Args) -> Result<()> {
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? };
     let (manifest, objection_to_founding) = match opened {
         // The job may be under way, with its record in etcd or on the workers. Then it waits for the file.
-        Err(error @ CorpusError::Changed { .. }) if recorded.is_none() => {
+        Err(
+            error @ (CorpusError::Changed { .. }
+            | CorpusError::NoCorpus { .. }
+            | CorpusError::Empty { .. }
+            | CorpusError::Unavailable { .. }),
+        ) if recorded.is_none() => {
+            let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
+            manifest.check_selection(&corpus.selection)?;
             tracing::warn!("this master can take a job over, but cannot begin one: {error}");
-            (Manifest::open(&manifest_path)?, Some(error.to_string()))
+            (manifest, Some(error.to_string()))
         }
         opened => (opened?, None),
     };

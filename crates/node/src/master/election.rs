@@ -324,8 +324,7 @@ impl Master {
         if self.election.phase != Phase::Waiting || !self.hears_quorum(now) {
             return;
         }
-        // Nothing has been restored, and no node has had a master.
-        if let Some(line) = self.objection_to_founding.clone().filter(|_| self.election.highest_term == 0) {
+        if let Some(line) = self.objection_to_founding.clone() {
             self.deposed = true;
             return out.fail(line);
         }

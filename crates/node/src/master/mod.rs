@@ -118,6 +118,7 @@ pub struct Master {
     ledger: Box<dyn Ledger>,
     job: JobId,
     sealer: Sealer,
+    /// Until a worker has come that has had a master of this job.
     objection_to_founding: Option<String>,
     other_job: other_job::OtherJob,
     /// Those that it was started with.
@@ -171,6 +172,7 @@ impl Master {
         mut ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
+        let found = found.filter(|record| record.binds_a_master_of(&config.spec));
         let mut record = found.unwrap_or_else(|| config.blank_record());
         record.check_job(&config.spec)?;
         record.check_launch(config.launch)?;

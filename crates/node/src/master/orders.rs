@@ -28,6 +28,9 @@ impl Master {
     /// Without a quorum this master may be out of date, so a worker that may have forgotten another must wait.
     /// With no release either it may be a mistake on another job's address, so all wait for most of its workers.
     pub(super) fn welcome_newcomers(&mut self, now: Time, out: &mut Outbox) {
+        if self.objection_to_founding.is_some() {
+            return;
+        }
         let (has_quorum, state) = (self.hears_quorum(now), &self.record.state);
         let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
         if !has_quorum && state.release.is_none() && live * 2 <= state.roster.members.names().len() {

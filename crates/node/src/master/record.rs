@@ -64,6 +64,11 @@ impl Record {
         self.term == 0 && self.voided.is_empty() && release.is_none() && roster.version == 1
     }
 
+    /// A blank record of another job does not: its master had only guessed, or was refused.
+    pub fn binds_a_master_of(&self, spec: &JobSpec) -> bool {
+        !self.is_blank() || self.state.spec.id() == spec.id()
+    }
+
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
         if self.state.spec.id() == spec.id() {
             return Ok(());

@@ -65,19 +65,21 @@ impl Master {
         out: &mut Outbox,
     ) -> Option<Order> {
         let (theirs, ours) = (copy.state, &self.record.state);
+        let has_a_past = theirs.release.is_some() || theirs.roster.version > 1;
         let line = if self.believes(copy) {
             self.objection_to_run(now, name, copy, out)
-        } else if theirs.release.is_none() {
-            None
-        } else if !self.is_sealed() && is_plausible(theirs) && theirs.key() > ours.key() {
+        } else if !self.is_sealed() && has_a_past && is_plausible(theirs) && theirs.key() > ours.key() {
             let what = "has no seal of these credentials, so it is from 0.1.0, from before they were replaced, or made up";
             Some(self.doubt(now, name, theirs, what))
+        } else if theirs.release.is_none() {
+            None
         } else {
             let is_ahead = theirs.progress() > ours.progress();
             self.objection_to_run(now, name, copy, out).or(is_ahead.then(|| {
                 format!(
                     "worker {name} remembers a release that no master with these credentials has made; \
-                     give it an empty --dir"
+                     if these were put back from a backup, give all nodes the later ones, or new ones; otherwise \
+                     give the worker an empty --dir"
                 )
             }))
         };

@@ -162,9 +162,8 @@ impl Candidate {
     /// The later of the local record and etcd's, with the higher of their terms. The local one is ahead if etcd
     /// was wiped, or put back from a snapshot.
     fn newest(&self, shared: Option<Record>) -> Result<Option<Record>, Exit> {
-        // A master that had guessed wrong at its job may have left one.
-        let shared = shared.filter(|record| !record.is_blank() || record.check_job(&self.spec).is_ok());
         let mut records: Vec<_> = self.local_record().into_iter().chain(shared).collect();
+        records.retain(|record| record.binds_a_master_of(&self.spec));
         records.iter().try_for_each(|record| record.check_job(&self.spec))?;
         records.iter().try_for_each(|record| record.check_launch(self.launch))?;
         let term = records.iter().map(|record| record.term).max().unwrap_or(0);
