@@ -170,6 +170,11 @@ fn a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed() {
     assert_eq!(run(757_150_298).err(), None);
 }
 
+#[test]
+fn trainers_may_be_given_a_slice_that_was_released_before_the_last() {
+    assert_eq!(run(4058).err(), None);
+}
+
 /// The judge took a dead process's late words for those of its successor.
 #[test]
 fn a_worker_is_judged_by_its_latest_process() {

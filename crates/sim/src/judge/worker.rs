@@ -416,12 +416,11 @@ impl WorkerWatch {
         let release = releases.find(|it| is_it(it)).cloned();
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
+        // Requests that were taken back can bring several releases before trainers are given any.
+        let is_between = self.last_given.as_ref().is_none_or(|given| given.serial < release.serial)
+            && known.release.as_ref().is_some_and(|last| release.serial < last.serial);
         ensure!(
-            known.release.as_ref() == Some(&release)
-                || self
-                    .last_given
-                    .as_ref()
-                    .is_none_or(|given| *given == release || given.serial < release.serial),
+            is_between || [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),
             "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
             self.last_given
         );
