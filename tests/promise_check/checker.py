@@ -18,7 +18,9 @@ RULES = {
     "slice_stays": "D10",
     "take_back": "D11",
     "slice_expires": "D12",
+    "never_back": "D12 D33",
     "known_errors": "D14",
+    "keeps_timeout": "D15",
     "rest_once": "D20",
     "validation_parts": "D21 D72",
     "one_history": "B1 D23",
@@ -39,10 +41,12 @@ RULES = {
     "launch_ends": "D74 D79",
     "nothing_left": "D75",
 }
+OVERRUN_S = 1.5 + 3  # What is documented, and what a busy machine may add.
 # Other rules judge `Removed` and `SliceExpired`.
 ERRORS = {
     "ask": {"Unreachable", "Removed"},
     "read": {"SliceExpired"},
+    "reopen": {"Unreachable"},
     "old_read": {"SliceExpired"},
     "validation": {"Timeout", "Unreachable", "Removed", "MembershipMismatch"},
 }
@@ -311,6 +315,30 @@ class Checker(Record):
                     f"trainers have had epoch {last[-1]['epoch']}, but the leader is at {realign['epoch']}",
                 )
 
+    def check_order(self):
+        """A release that is made anew has a new lease, so no trainer gets a lease again after a later one."""
+        had = collections.defaultdict(list)
+        for got in self.of["got"]:
+            leases = had[got["worker"], got["rank"], got.get("is_replaced")]
+            if got["lease"] in leases[:-1] and got["lease"] != leases[-1]:
+                yield "never_back", got["t"], f"{got['worker']} got {release(got)} again, after a later slice"
+            leases.append(got["lease"])
+
+    def check_replacements(self):
+        """Once a replacement has had a slice, the process before may get only one that was on its way."""
+        for replacement in self.of["replacement"]:
+            name = replacement["worker"]
+            gots = [got for got in self.of["got"] if got["worker"] == name and got["t"] > replacement["t"]]
+            later = itertools.dropwhile(lambda got: got.get("is_replaced"), gots)
+            if len(old := {release(got): got["t"] for got in later if got.get("is_replaced")}) > 1:
+                yield "one_history", max(old.values()), f"{name} went on beside its replacement: {list(old)}"
+
+    def check_timeouts(self):
+        for it in self.of["overran"]:
+            if it["took"] > it["timeout"] + OVERRUN_S:
+                text = f"`{it['call']}` took {it['took']:.1f} s, with a timeout of {it['timeout']:.1f} s"
+                yield "keeps_timeout", it["t"], f"{it['worker']}: {text}"
+
     def check_errors(self):
         for error in self.of["error"]:
             worker, t = error["worker"], error["t"]
@@ -391,18 +419,22 @@ class Checker(Record):
                 )
 
     def check_budgets(self):
+        first_round = min([r["t"] for r in self.of["round"]], default=self.end)
+        marks = [mark for mark in self.of["bytes"] if mark["t"] < first_round]
+        yield from self.budgets(self.job["members"], self.job["ranks"], (0, first_round - 2), marks)
+        for mark in self.of["bytes"][len(marks) :]:
+            yield from self.budgets(mark["members"], mark["members"], (mark["began"], mark["t"]), [mark])
+
+    def budgets(self, members, workers, calm_times, marks):
         def size(keys):
             return sum(self.corpus[key][1] for key in keys)
 
         s = self.settings
-        count = len(self.job["members"])
+        count = len(members)
         whole, split = size(self.left(0, None)[0]), size(key for key in self.corpus if key.startswith("val"))
         calm = {
-            name: keys
-            for name, keys in self.slices.items()
-            if list(name[0][2]) == self.job["members"] and not name[0][1]
+            name: keys for name, keys in self.slices.items() if list(name[0][2]) == members and not name[0][1]
         }
-        calm_until = min([r["t"] for r in self.of["round"]], default=self.end)
         # The default budget is judged only while the membership is steady, against the largest slice that was
         # seen.
         budget = (
@@ -412,9 +444,9 @@ class Checker(Record):
             + split
         )
         for disks in self.of["disks"]:
-            for worker, (samples, everything) in (
-                disks["bytes"].items() if self.job["disk"] or disks["t"] < calm_until - 2 else ()
-            ):
+            is_judged = self.job["disk"] or calm_times[0] <= disks["t"] < calm_times[1]
+            for worker in set(workers) & set(disks["bytes"]) if is_judged else ():
+                samples, everything = disks["bytes"][worker]
                 allowance = 128 * len(self.corpus) * min(1, budget / whole) + 256 * 1024
                 if samples > budget or everything > budget + allowance:
                     yield (
@@ -424,9 +456,7 @@ class Checker(Record):
                         f"on a budget of {budget:.0f} + {allowance:.0f}",
                     )
         largest = max(length for _, length in self.corpus.values())
-        for mark in (
-            self.of["bytes"] if not s["loss"] and largest <= whole / count * min(s["spare"], 0.25) else ()
-        ):
+        for mark in marks if not s["loss"] and largest <= whole / count * min(s["spare"], 0.25) else ():
             owner = {(name[0], key): worker for (name, worker), keys in calm.items() for key in keys.values()}
             moved = size(
                 key
@@ -478,7 +508,10 @@ class LaunchChecker(Record):
                 else:
                     held[step["after"]] = (epoch + 1, frozenset()) if is_last else (epoch, after)
         for goal in self.of["goal"]:
-            ends = [held.get(it["weights"]) for it in self.of["finished"] if it["t"] > goal["t"]][-1:]
+            finished = [it for it in self.of["finished"] if it["t"] > goal["t"]]
+            # When torchrun restarts its ranks, a Trainer that saves on SIGTERM returns as if it were done.
+            finished = [it for it in finished if it is finished[-1] or not it.get("may_be_early")]
+            ends = [held.get(it["weights"]) for it in finished]
             found = [(epochs, len(samples)) for epochs, samples in filter(None, ends)]
             if not ends or set(found) - {(goal["epochs"], 0)}:
                 yield "all_epochs", goal["t"], f"{goal['epochs']} epochs ended on (epochs, samples) {found}"

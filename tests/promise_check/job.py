@@ -20,7 +20,8 @@ from pathlib import Path
 
 SIZE = int(os.environ.get("PROMISE_CHECK_MEMBERS", 5))
 WORKERS = [f"w{i}" for i in range(SIZE + 1)]  # The last one is no member at first.
-HOSTS = ["m0", "m1", "m2", "s0", "s1", "r0", "r1", "etcd", *WORKERS]
+NEW_MACHINE = {name: f"new-{name}" for name in WORKERS}  # Where its replacement runs.
+HOSTS = ["m0", "m1", "m2", "s0", "s1", "r0", "r1", "etcd", *WORKERS, *NEW_MACHINE.values()]
 IP = {host: f"10.9.0.{i + 1}" for i, host in enumerate(HOSTS)}
 ETCD = f"http://{IP['etcd']}:2379"
 RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
@@ -156,6 +157,7 @@ class Job:
         self.top_epoch = 0
         self.originals = {}
         self.tools, self.covered, self.liar = [], [], None
+        self.machines, self.replaced = {}, set()
         self.root.mkdir()
         # Those that still run an earlier version: nodes, each with its trainers, and the operator.
         self.outdated = {*HOSTS, "operator"} if settings["upgrade_from"] else set()
@@ -178,11 +180,13 @@ class Job:
         with self.lock:
             print(json.dumps(event), file=self.record, flush=True)
             kind, who = event["kind"], (event.get("worker"), event.get("rank"))
-            if kind == "ask":
+            if kind == "ask" and not event["is_replaced"]:
                 self.waiting[who] = event
             elif kind == "got":
-                self.waiting.pop(who, None)
-                self.last_got[who[0]], self.top_epoch = event, max(self.top_epoch, event["epoch"])
+                if not event["is_replaced"]:
+                    self.waiting.pop(who, None)
+                    self.last_got[who[0]] = event
+                self.top_epoch = max(self.top_epoch, event["epoch"])
                 self.leases[event["lease"]] = release = (
                     event["epoch"],
                     event["checkpoint"],
@@ -258,6 +262,7 @@ class Job:
         return ",".join(f"{IP[master]}:7400" for master in masters or self.masters)
 
     def folder(self, host):
+        host = self.machines.get(host, host)
         return (self.root if host == "etcd" else self.disks.get(host, self.disks["shared"]).path) / host
 
     def argv(self, host):
@@ -302,9 +307,8 @@ class Job:
         with self.lock, open(self.root / f"{host}.log", "a") as log:
             if host not in self.nodes:
                 print(f"--- started at {time.monotonic():.3f}", file=log, flush=True)
-                self.nodes[host] = subprocess.Popen(
-                    ["ip", "netns", "exec", host, *map(str, self.argv(host))], stdout=log, stderr=log
-                )
+                argv = ["ip", "netns", "exec", self.machines.get(host, host), *map(str, self.argv(host))]
+                self.nodes[host] = subprocess.Popen(argv, stdout=log, stderr=log)
 
     def kill(self, host):
         with self.lock:
@@ -365,6 +369,18 @@ class Job:
         self.liar = host
         self.start(host)
 
+    def replace(self, name):
+        """From now on the name stands for a new machine. Returns the old worker and its trainers, which run
+        on until `end_tools`.
+        """
+        with self.lock:
+            trainers = [self.trainers.pop((name, rank))[0] for rank in range(RANKS[name])]
+            old = [self.nodes.pop(name), *trainers]
+            self.tools += old
+            self.replaced.update(old)
+            self.machines[name] = NEW_MACHINE[name]
+        return old
+
     def end_tools(self):
         while self.tools:
             (tool := self.tools.pop()).kill()
@@ -410,8 +426,12 @@ class Job:
         (self.root / "orders.new").write_text(json.dumps(self.orders))
         (self.root / "orders.new").rename(self.root / "orders")
 
-    def stop_trainers(self, names):
-        stopped = [self.trainers.pop(who) for who in list(self.trainers) if who[0] in names]
+    def stop_trainers(self, names, rank=None):
+        stopped = [
+            self.trainers.pop(who)
+            for who in list(self.trainers)
+            if who[0] in names and rank in (None, who[1])
+        ]
         for process, _ in stopped:
             process.kill()
         for process, thread in stopped:
@@ -419,13 +439,13 @@ class Job:
             thread.join()
 
     def start_trainers(
-        self, names, epoch, checkpoint=None, members=None, early=False, insists=True, start=0.0
+        self, names, epoch, checkpoint=None, members=None, early=False, insists=True, start=0.0, rank=None
     ):
         """Kills these workers' trainers, and starts new ones. Those that insist wait for just this epoch."""
-        self.stop_trainers(names)
+        self.stop_trainers(names, rank)
         request = {"epoch": epoch, "checkpoint": checkpoint, "members": members, "early": early}
         self.top_epoch = max(self.top_epoch, epoch)
-        for who in [(name, rank) for name in names for rank in range(RANKS[name])]:
+        for who in [(name, it) for name in names for it in range(RANKS[name]) if rank in (None, it)]:
             self.waiting.pop(who, None)
             me = {
                 "worker": who[0],
@@ -457,7 +477,7 @@ class Job:
     def listen(self, process, who):
         for line in process.stdout:
             if line.endswith(b"\n"):
-                self.take(json.loads(line))
+                self.take(json.loads(line) | {"is_replaced": process in self.replaced})
         if process.wait() != -signal.SIGKILL:
             self.note(
                 "exit",

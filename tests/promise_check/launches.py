@@ -160,6 +160,14 @@ class Site:
         self.note("fault", what="blank disk", hosts=[host])
         shutil.rmtree(self.disks[host].path / "dir", ignore_errors=True)
 
+    def has_a_command(self):
+        return any(
+            argv[1].endswith("/torchrun")
+            for host in self.runs
+            for argv in processes(host).values()
+            if argv[1:]
+        )
+
     def epochs(self):
         """How many have been trained to their end. One that was trained again counts again."""
         return (self.root / "record.jsonl").read_text().count('"kind": "trained"')
@@ -170,11 +178,25 @@ class Site:
         wanted = self.epochs() + 2
         return until(lambda: time.sleep(0.1) or self.epochs() >= wanted, BOUND_S)
 
-    def ends(self, outcome, hosts=None):
+    def goes_on_or_ends(self):
+        """Either will do. The machines are then launched again."""
+        wanted = self.epochs() + 2
+
+        def has_ended():
+            return all(run.poll() is not None for run in self.runs.values())
+
+        until(lambda: time.sleep(0.1) or has_ended() or self.epochs() >= wanted, BOUND_S)
+        if self.epochs() >= wanted:
+            preempted(self)
+        else:
+            self.ends("failure", bound=1)
+            self.launch()
+
+    def ends(self, outcome, hosts=None, bound=BOUND_S):
         """Waits for `run` to end there, or everywhere. `outcome` is "failure", "success" or "any"."""
         runs = {host: self.runs[host] for host in hosts or self.runs}
-        self.note("expect", rule="launch_ends", bound=BOUND_S, hosts=list(runs), outcome=outcome)
-        deadline = time.monotonic() + BOUND_S
+        self.note("expect", rule="launch_ends", bound=bound, hosts=list(runs), outcome=outcome)
+        deadline = time.monotonic() + bound
         for host, run in runs.items():
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self.note("ended", host=host, code=run.wait(max(0, deadline - time.monotonic())))
@@ -230,8 +252,8 @@ def rank_dies(site):
         site.launch(site.hosts)
 
 
-def preempted(site):
-    number = site.rng.choice([signal.SIGTERM, signal.SIGKILL])
+def preempted(site, number=None):
+    number = number or site.rng.choice([signal.SIGTERM, signal.SIGKILL])
     site.note("fault", what=number.name, hosts=list(site.runs))
     send([run.pid for run in site.runs.values()], number)
     site.ends("failure")
@@ -247,8 +269,14 @@ def recover(site, host, waits=True):
     """An elastic launch goes on without the machine, and takes it back. Any other ends, and is made again."""
     if host == site.hosts[0] != site.head:
         # The job is whole, but torchrun has lost its store. It then hangs, also with no `run` around it.
-        time.sleep(site.rng.uniform(0, 30))
-        preempted(site)
+        # Once it does, it ignores SIGTERM. Where it ends instead, so must `run`.
+        waits_it_out = site.rng.random() < 0.3
+        seconds = BOUND_S if waits_it_out else site.rng.uniform(0, 30)
+        if until(lambda: time.sleep(0.5) or not site.has_a_command(), seconds) and waits_it_out:
+            site.ends("failure")
+            site.launch()
+        else:
+            preempted(site, signal.SIGKILL if waits_it_out else None)
         return
     if not site.settings["is_elastic"] or host == site.hosts[0]:
         site.ends("failure")
@@ -279,7 +307,7 @@ def lost_at_the_start(site):
     time.sleep(site.rng.uniform(0, 6))
     site.cut_power(host := site.rng.choice(site.hosts))
     if host == site.head != site.hosts[0]:  # Whether the others can go on depends on how far they had come.
-        preempted(site)
+        site.goes_on_or_ends()
     else:
         recover(site, host)
 

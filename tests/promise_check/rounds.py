@@ -5,10 +5,11 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 
-from job import EVICT_AFTER, OWN_DISK, RANKS, SIZE, WORKERS, sh
+from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
 import reshuffle
 
@@ -446,8 +447,44 @@ def rollback(job):
         bounce(job, host, None if host in job.carriers else "old", stays_down=True)
     for host in side:
         job.start(host)
+    job.start_trainers(back, epoch)
+    time.sleep(job.rng.choice([0, 4]))
     job.start_trainers(back, epoch + 1)
     time.sleep(EVICT_AFTER + 8)
+
+
+def old_machine(job):
+    """A minority goes back to old disks, with trainers that ask for the epoch that those have. They may reach
+    only a master that has led, and has gone back too.
+    """
+    rng, rival = job.rng, job.leader()[0]
+    back = rng.sample(job.members, rng.randint(1, 2))
+    job.order(held=WORKERS)
+    time.sleep(1)
+    then = job.last_got[back[0]]
+    for host in [*back, rival]:
+        job.snapshot(host)
+    job.order(held=[])
+    bounce(job, rival, stays_down=True)
+    if not expect(job, "outlives", job.settings["bound"] * 2):
+        return
+    if rng.random() < 0.7:
+        split(job, [*back, rival, *job.carriers[1::2]])
+    job.stop_trainers(back)
+    for host in [*back, rival]:
+        bounce(job, host, "old")
+    job.start_trainers(back, then["epoch"], then["checkpoint"])
+    time.sleep(4)
+
+
+def far_jump(job):
+    """To just before an epoch at which a scheme may deal afresh."""
+    era = job.rng.choice([1024, 4096, 16_384, 2**24])
+    fault(job, "trainers: far jump")
+    epoch = (job.top_epoch // era + 2) * era - job.rng.randint(1, 3)
+    job.start_trainers(WORKERS, epoch, early=job.rng.random() < 0.5)
+    time.sleep(job.rng.uniform(0.1, 1.5))
+    mixed(job, 3)
 
 
 def remove_half(job):
@@ -527,6 +564,71 @@ def liar(job):
     assert "lied" in (job.root / "liar.log").read_text(), "the liar said nothing"
 
 
+def single_ranks(job):
+    """One machine's ranks pause and restart one by one, and take requests back, while its worker fails."""
+    rng = job.rng
+    name = "w1" if "w1" in job.members else rng.choice(job.members)
+    job.order(take_back=rng.choice([0, 0.5, 1]))
+    for _ in range(rng.randint(8, 20)):
+        kind, rank = (
+            rng.choice(["pause", "resume", "restart", "worker", "leader"]),
+            rng.randrange(RANKS[name]),
+        )
+        if kind in ("pause", "resume"):
+            fault(job, f"{kind} rank {rank}", [name])
+            job.trainers[name, rank][0].send_signal(signal.SIGSTOP if kind == "pause" else signal.SIGCONT)
+        elif kind == "restart":
+            fault(job, f"restart rank {rank}", [name])
+            now = job.last_got[name]
+            job.start_trainers([name], now["epoch"], now["checkpoint"], insists=False, rank=rank)
+        elif kind == "worker":
+            bounce(job, name, rng.choice([None, None, "wiped", "old"]))
+        else:
+            fault(job, "pause", [leader := job.leader()[0]], [leader])
+            job.pause(leader)
+            time.sleep(rng.uniform(0, 0.5))
+            job.pause(leader, False)
+        time.sleep(rng.choice([0.05, 0.3, 1.5]) * rng.random())
+    for process, _ in job.trainers.values():
+        process.send_signal(signal.SIGCONT)
+
+
+def replaced(job):
+    """Some machines, or most, are taken for lost, and new ones take their names. The old ones were only
+    frozen or cut off, and may reach a standby.
+    """
+    rng, leader = job.rng, job.leader()[0]
+    names = rng.sample(job.members, rng.choice([1, 2, len(job.members) // 2 + 1, len(job.members)]))
+    rival = rng.choice([master for master in job.masters if master != leader])
+    side = [*names, rival, *job.carriers[1::2]] + ["etcd"] * (job.settings["etcd"] and rng.random() < 0.5)
+    others = [host for host in job.hosts if host not in side] + [NEW_MACHINE[name] for name in names]
+    how = rng.choice(["frozen", "frozen, and wakes behind a cut", "cut off"])
+    fault(job, f"replaced: {how}", names, names)
+    old = [job.replace(name) for name in names]
+    if how == "cut off":
+        split(job, side, others)
+    for process in [process for machine in old for process in machine if how != "cut off"]:
+        process.send_signal(signal.SIGSTOP)
+    for name in names:
+        job.note("replacement", worker=name)
+        job.start(name)
+        job.start_trainers(
+            [name], job.last_got[name]["epoch"], job.last_got[name]["checkpoint"], insists=False
+        )
+        time.sleep(rng.choice([0, 0, 3 / len(names)]))
+    if how != "cut off":
+        expect(job, "outlives", job.settings["bound"] * 2)
+    if how.endswith("behind a cut"):
+        split(job, side, others)
+    for process in [process for machine in old for process in machine]:
+        process.send_signal(signal.SIGCONT)
+    time.sleep(EVICT_AFTER + 12)
+    for name, (worker, *_) in zip(names, old, strict=True):
+        if worker.poll() is not None:
+            job.note("exit", node=f"the replaced {name}", code=worker.returncode, text="")
+    job.end_tools()  # Before the cut heals: a new worker that finds its name in use rightly exits.
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -567,8 +669,12 @@ ROUNDS = {
     slow_port: 1,
     one_power_cut: 2,
     liar: 1,
+    single_ranks: 2,
+    old_machine: 1,
+    far_jump: 1,
+    replaced: 1,
 }
-MAY_SPLIT = [rollback, remove_half, liar]  # What follows these in the same job could not be judged.
+MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 
 
 def follow_advice(job):
@@ -658,10 +764,8 @@ def settle(job):
     return expect(job, "progress", job.settings["bound"])
 
 
-def calm(job):
-    """No faults: count the bytes of eight epochs. Trainers are held at both ends, so that the link has run
-    ahead alike.
-    """
+def count_bytes(job):
+    """Of eight calm epochs. Trainers are held at both ends, so that the link has run ahead alike."""
     marks = []
     if not expect(job, "progress", job.settings["bound"]):
         return False
@@ -671,11 +775,29 @@ def calm(job):
         while job.top_epoch < last:
             if not expect(job, "progress", job.settings["bound"]):
                 return False
-        job.order(held=["w0"])
+        job.order(held=job.members[:1])
         time.sleep(1)
-        marks.append((job.top_epoch, job.link_bytes()))
-    job.note("bytes", first=marks[0][0], last=marks[1][0], bytes=marks[1][1] - marks[0][1])
+        marks.append((job.top_epoch, job.link_bytes(), time.monotonic()))
+    (first, before, began), (last, after, _) = marks
+    job.note("bytes", first=first, last=last, bytes=after - before, began=began, members=job.members)
     job.order(held=[], idle=False)
+    return True
+
+
+def calm_again(job):
+    """Faults must leave no lasting cost, on the link or on a disk."""
+    job.note("round", name="calm_again")
+    job.order(idle=True)
+    while job.own_spares:
+        bounce(job, job.own_spares.popitem()[0])
+    job.start_trainers(WORKERS, job.top_epoch + 2)
+    if settle(job) and count_bytes(job):
+        expect(job, "progress", job.settings["bound"])
+
+
+def calm(job):
+    if not count_bytes(job):
+        return False
     for host in job.hosts:
         if host not in job.carriers:
             job.snapshot(host)

@@ -65,8 +65,11 @@ def run_job(root, settings, choices, deadline):
         for play in ([rounds.upgrade] * bool(job.outdated) + plays) * goes_on:
             job.note("round", name=play.__name__)
             play(job)
-            if not rounds.settle(job) or play in rounds.MAY_SPLIT or time.monotonic() > deadline:
+            goes_on = rounds.settle(job) and play not in rounds.MAY_SPLIT
+            if not goes_on or time.monotonic() > deadline:
                 break
+        if goes_on:
+            rounds.calm_again(job)
         rounds.references(job)
 
 

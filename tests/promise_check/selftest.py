@@ -64,6 +64,20 @@ def changed(kind, **fields):
     return events
 
 
+def replaced(*times):
+    """A replacement gets the last slice of the sound record. The old process gets one at each of `times`."""
+    halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
+    later = [it | {"is_replaced": True} for t in times for it in trained(t, t, halves)]
+    return [event("replacement", 28, worker="w0"), *later]
+
+
+def calm_again(sent):
+    return [
+        event("round", 36, name=""),
+        event("bytes", 40, first=0, last=1, bytes=sent, began=37, members=MEMBERS),
+    ]
+
+
 def error(t, during, name):
     return event("error", t, worker="w0", rank=0, during=during, error=name, text="", lease="30w0")
 
@@ -114,6 +128,10 @@ def main():
         ("take_back", sound() + next_ask + [error(41, "read", "SliceExpired")]),
         ("slice_expires", [*sound(), event("old_read", 41, worker="w0")]),
         ("known_errors", [*sound(), error(41, "read", "Unreadable")]),
+        ("keeps_timeout", [*sound(), event("overran", 41, worker="w0", call="epoch", timeout=0.4, took=6)]),
+        ("never_back", [*sound(), next(it for it in sound() if it["kind"] == "got") | {"t": 40}]),
+        ("one_history", sound() + replaced(40, 50)),
+        (None, sound() + replaced(40)),
         ("rest_once", changed("checkpoint", trained={"w0": 3, "w1": 1})),
         ("validation_parts", changed("validation", seen=[[0, "val/1", "val/1"]])),
         (
@@ -151,6 +169,8 @@ def main():
         ("no_crash", [*sound(), event("exit", 40, node="w0", code=101, text="")]),
         ("disk_budget", changed("disks", bytes={"w0": [9001, 10_000]})),
         ("half_the_bytes", changed("bytes", bytes=2100)),
+        (None, sound() + calm_again(1900)),
+        ("half_the_bytes", sound() + calm_again(2100)),
         ("advice_works", [*sound(), event("expect", 40, rule="advice_works", bound=45)]),
         ("progress", [*sound(), event("refused", 40)]),
         (None, launched()),
@@ -163,6 +183,8 @@ def main():
         ("all_epochs", launched(range(4, 7))),
         ("validation_parts", [*launched(), event("validated", 8, places=[8, 8])]),
         ("all_epochs", launched(epochs=1)),
+        ("all_epochs", [*launched(), event("finished", 4.5, weights="b")]),
+        (None, [*launched(), event("finished", 4.5, weights="b", may_be_early=True)]),
         ("all_epochs", [it for it in launched() if it["kind"] != "finished"]),
         ("known_errors", [*launched(), event("error", 8, host="w0", error="SliceExpired", text="")]),
         ("launch_goes_on", [*launched(), event("expect", 5, rule="launch_goes_on", bound=10)]),

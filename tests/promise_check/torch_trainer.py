@@ -311,7 +311,9 @@ def main():
         held_out = DataLoader(reshuffle.torch.ValidationDataset(transform=decode), plan.batch)
     globals()[f"with_{framework}"](model, Counter(model, dataset), loader, held_out, plan)
     if dist.get_rank() == 0:
-        note("finished", weights=model.name())
+        note(
+            "finished", weights=model.name(), may_be_early=framework == "transformers" and plan.saves_when_hit
+        )
     dist.barrier()
     os._exit(0)  # Gloo's threads may abort a normal exit.
 

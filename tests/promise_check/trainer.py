@@ -3,19 +3,27 @@
 Its one argument is JSON: see `Job.start_trainers`. A request is {epoch, checkpoint, members, early}.
 """
 
+import contextlib
+import ctypes
 import hashlib
 import json
 import os
+import pickle
 import random
+import signal
 import sys
 import time
 from pathlib import Path
 
 import reshuffle
 
+PR_SET_PDEATHSIG = 1
+
 me = json.loads(sys.argv[1])
 rng, last_request = random.Random(me["seed"]), None
 worker = reshuffle.connect(me["socket"], local_rank=me["rank"], local_ranks=me["ranks"], timeout=None)
+pauses = []
+signal.signal(signal.SIGCONT, lambda *_: pauses.append(time.monotonic()))
 
 
 def say(kind, **fields):
@@ -29,6 +37,17 @@ def say(kind, **fields):
 
 def failed(during, error, **fields):
     say("error", during=during, error=type(error).__name__, text=str(error)[:300], **fields)
+
+
+@contextlib.contextmanager
+def timed(call, timeout):
+    """Records a call that has outlasted its timeout by over a second, unless this process was paused."""
+    began, paused_before = time.monotonic(), len(pauses)
+    try:
+        yield
+    finally:
+        if (took := time.monotonic() - began) > timeout + 1 and len(pauses) == paused_before:
+            say("overran", call=call, timeout=timeout, took=took)
 
 
 def orders():
@@ -46,14 +65,15 @@ def ask(request, timeout):
         say("ask", **request)
     last_request = request
     try:
-        part = worker.epoch(
-            request["epoch"],
-            timeout,
-            checkpoint=request["checkpoint"],
-            members=request["members"],
-            early_start=request["early"],
-            progress=False,
-        )
+        with timed("epoch", timeout):
+            part = worker.epoch(
+                request["epoch"],
+                timeout,
+                checkpoint=request["checkpoint"],
+                members=request["members"],
+                early_start=request["early"],
+                progress=False,
+            )
     except Exception as error:
         if not isinstance(error, reshuffle.Timeout):
             failed("ask", error)
@@ -79,7 +99,8 @@ def obtain(request, insists, follows, finished):
     began = time.monotonic()
     while isinstance(part := ask(request, 0.4), str):
         try:
-            job = worker.job(0.4)
+            with timed("job", 0.4):
+                job = worker.job(0.4)
         except reshuffle.Error:
             continue
         if (
@@ -118,9 +139,28 @@ def read_again(part):
     return read(part, rng.sample(range(len(part)), min(3, len(part))))
 
 
+def read_in_a_loader(part):
+    """As a DataLoader's process does, which inherits the slice or unpickles it."""
+    parent, unpickles = os.getpid(), rng.random() < 0.5
+    if child := os.fork():
+        if (code := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])) not in (0, 1):
+            say("exit", node=f"a loader of {me['worker']}", code=code, text="")
+        return code == 0
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    try:
+        is_fine = os.getppid() == parent and read_again(
+            pickle.loads(pickle.dumps(part)) if unpickles else part
+        )
+    except Exception as error:
+        is_fine = isinstance(error, reshuffle.Unreachable)
+        failed("reopen" if is_fine else "read", error, lease=part.lease)
+    os._exit(not is_fine)
+
+
 def validate():
     try:
-        part = worker.validation(0.4)
+        with timed("validation", 0.4):
+            part = worker.validation(0.4)
         say(
             "validation",
             members=part.members,
@@ -136,6 +176,8 @@ def train(part, start):
     is_fine = read(part, range(int(start * len(part)), len(part)), rng.uniform(0, 0.04), discards)
     if is_fine:
         say("done", lease=part.lease)
+    if is_fine and not orders()["idle"] and rng.random() < 0.2:
+        is_fine = read_in_a_loader(part)
     if me["validates"] and rng.random() < 0.15:
         validate()
     # A trainer that is held is one whose epoch takes long: it goes on reading, unless bytes are being
