@@ -11,7 +11,8 @@
 # line is all that a job needs. The rest gives it credentials and a folder that end with it.
 set -euo pipefail
 
-if [ -z "${RESHUFFLE_CREDENTIALS:-}${RESHUFFLE_INSECURE:-}" ]; then
+insecure=${RESHUFFLE_INSECURE:-false}
+if [[ -z ${RESHUFFLE_CREDENTIALS:-} && ${insecure,,} =~ ^(false|no|off|0)$ ]]; then
     export RESHUFFLE_CREDENTIALS=$SLURM_SUBMIT_DIR/reshuffle-$SLURM_JOB_ID.credentials
     trap 'rm -rf "$RESHUFFLE_CREDENTIALS"' EXIT
     # A job that was requeued after a crash finds the ones it left.

@@ -122,3 +122,14 @@ def test_the_batch_script_takes_another_folder_if_its_name_is_taken(tmp_path):
     usual.symlink_to(tmp_path)
     assert folder_used().startswith(f"directory 700 {usual}.")
     assert list(tmp_path.glob("reshuffle-job-*")) == [usual]
+
+
+@pytest.mark.parametrize(("insecure", "has_credentials"), [("0", True), ("False", True), ("1", False)])
+def test_the_batch_script_makes_credentials_unless_insecure_is_on(tmp_path, insecure, has_credentials):
+    for name, script in {"srun": 'echo "$RESHUFFLE_CREDENTIALS"', "reshuffle": "true"}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {"SLURM_JOB_ID": "7", "SLURM_SUBMIT_DIR": str(tmp_path), "RESHUFFLE_INSECURE": insecure}
+    environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    said = subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True)
+    assert ("reshuffle-7.credentials" in said) == has_credentials

@@ -69,6 +69,8 @@ impl CommandLine {
         let file = path.map(|path| SettingsFile::read(&path, &program)).transpose()?.unwrap_or_default();
 
         let mut decided: Vec<_> = flags(command).filter(|flag| is_given(flag.get_id().as_str())).collect();
+        // These override their own settings in weaker sources, and are nobody's rivals.
+        let mut switched_off = Vec::new();
         let sources: [Source; 3] =
             [&|flag| from_environment(flag, environment), &|flag| file.setting(Some(name), flag), &|flag| {
                 file.setting(None, flag)
@@ -76,18 +78,20 @@ impl CommandLine {
         for source in sources {
             // `--members` overrides a file's `workers`. Conflicting flags in one source are a mistake, and
             // get their error.
-            let is_open = |flag: &&Arg| decided.iter().all(|other| !conflict(command, flag, other));
+            let is_open = |flag: &&Arg| {
+                !switched_off.contains(flag) && decided.iter().all(|other| !conflict(command, flag, other))
+            };
             let found: Vec<_> =
                 flags(command).filter(is_open).filter_map(|flag| Some((flag, source(flag)?))).collect();
             for (flag, setting) in found {
-                line.add(flag, setting)?;
-                decided.push(flag);
+                if line.add(flag, setting)? { decided.push(flag) } else { switched_off.push(flag) }
             }
         }
         Ok(line)
     }
 
-    fn add(&mut self, flag: &Arg, Setting { mut values, origin }: Setting) -> Result<()> {
+    /// Returns false for a switch that is off, which adds nothing.
+    fn add(&mut self, flag: &Arg, Setting { mut values, origin }: Setting) -> Result<bool> {
         let long = format!("--{}", flag.get_long().unwrap_or_default());
         if !is_repeatable(flag) {
             values = vec![values.join(",".as_ref())];
@@ -97,14 +101,14 @@ impl CommandLine {
         } else {
             match values[0].to_ascii_lowercase().to_str() {
                 Some("true" | "yes" | "on" | "1") => vec![long.clone().into()],
-                Some("false" | "no" | "off" | "0") => Vec::new(),
+                Some("false" | "no" | "off" | "0") => return Ok(false),
                 _ => bail!("{origin} is {:?}; write true or false", values[0]),
             }
         };
         let end = self.argv.iter().position(|word| word == "--").unwrap_or(self.argv.len());
         self.argv.splice(end..end, words);
         self.origins.push((long, origin));
-        Ok(())
+        Ok(true)
     }
 
     /// Where the flag that `error` blames came from, if the user never typed it.

@@ -42,6 +42,13 @@ fn a_stronger_source_silences_a_rival_flag() {
 }
 
 #[test]
+fn a_switch_that_is_off_silences_no_rival() {
+    let file = "credentials = '/c'";
+    assert_eq!(added("master", &[("INSECURE", "false")], file).unwrap(), ["--credentials=/c"]);
+    assert_eq!(added("master", &[("INSECURE", "true")], file).unwrap(), ["--insecure"]);
+}
+
+#[test]
 fn lists_and_switches_take_their_flags_forms() {
     let words = added("master", &[("LOSS_FOR", "a=1 b=0.5")], "members = ['a', 'b']");
     assert_eq!(words.unwrap(), ["--loss-for=a=1", "--loss-for=b=0.5", "--members=a,b"]);
