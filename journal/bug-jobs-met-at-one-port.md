@@ -12,4 +12,7 @@ port.
 **Tests.** `test_jobs_that_meet_at_one_port_do_not_mix_their_machines` in tests/test_launch.py; `the_ports_that_follow_from_torchruns_are_never_that_one` in
 `launch/place/tests.rs`.
 
-**Cases.** `launch/two_ports_one_meeting`, `launch/port_26000`.
+**Later.** The check of promises found that they still mixed if both had one `--port`, or were Slurm jobs that export `MASTER_ADDR`, since either dropped the comparison. A port that torchrun is given now always counts.
+Slurm's job counts unless the launch names its head and has more machines than the step, and so must take some from other jobs. The first test above and `jobs_differ_only_in_what_both_launchers_say` hold that.
+
+**Cases.** `jobs_mix`, `launch/two_ports_one_meeting`, `launch/port_26000`.

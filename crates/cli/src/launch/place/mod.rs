@@ -141,12 +141,16 @@ impl Place {
         };
         let own = Hints { machines, rank: machine_rank, head, torch_port: None };
         let named = own.or(accelerate.hints()?).or(torchrun.hints()?).or(usual);
-        let slurm_job = if named.head.is_none() { slurm::job(environment)? } else { None };
-        let hints = named.or(slurm::hints(environment)?).or(one_process_each);
+        let step = slurm::hints(environment)?;
+        // A launch that names its head, and has more machines than this step, takes the rest from other jobs.
+        let exceeds_step =
+            named.machines.is_some_and(|all| step.machines.is_none_or(|own| own.max < all.max));
+        let slurm_job = if named.head.is_some() && exceeds_step { None } else { slurm::job(environment)? };
+        let hints = named.or(step).or(one_process_each);
         let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
         let torch_port = hints.torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
         let marks = [
-            port.is_none().then(|| format!("torchrun's port {torch_port}")),
+            (port.is_none() || hints.torch_port.is_some()).then(|| format!("torchrun's port {torch_port}")),
             torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
             slurm_job.map(|id| format!("Slurm's job {id}")),
         ];

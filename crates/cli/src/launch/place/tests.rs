@@ -89,6 +89,8 @@ fn jobs_differ_only_in_what_both_launchers_say() {
     };
     let step = marks(&format!("{SLURM} SLURM_JOB_ID=1"));
     assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2"))).is_some());
-    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07"))).is_none());
+    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07"))).is_some());
+    let part_of_a_larger_launch = format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07 NNODES=12");
+    assert!(step.difference(&marks(&part_of_a_larger_launch)).is_none());
     assert!(step.difference(&marks("NNODES=9 MASTER_PORT=29500")).is_none());
 }
