@@ -115,7 +115,7 @@ pub struct Roster {
     pub members: Membership,
     /// Former members, whose trainers are told so instead of being left to wait.
     pub removed: Vec<String>,
-    /// Those that were removed for their silence and not by an operator, while they still have a vote.
+    /// Those that were removed for their silence and not by an operator, while they are in `removed` or have a vote.
     pub evicted: Vec<String>,
     /// Who votes on the first release of the job or of a launch, if the members have changed before it.
     pub first_members: Option<Membership>,

@@ -33,6 +33,9 @@ pub struct Status {
     pub members: Membership,
     /// The membership of the last epoch released.
     pub released_members: Option<Membership>,
+    /// Former members that were removed for their silence, and not by an operator.
+    #[serde(default)]
+    pub evicted: Vec<String>,
     pub epochs: Vec<EpochFigures>,
     /// Absent when no master is running.
     pub next: Option<NextEpoch>,
@@ -75,6 +78,9 @@ pub struct LaunchReport {
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,
+    /// The worker has caught up, so whichever process had its name before has lost its vote.
+    #[serde(default)]
+    pub has_worker_caught_up: bool,
     /// The members, present or first, whose machines' `run` has not asked for a while.
     #[serde(default)]
     pub silent: Vec<String>,

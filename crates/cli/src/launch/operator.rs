@@ -105,10 +105,6 @@ pub struct Operator {
     count: MachineCount,
     /// The incarnations of the machines that came later and have been made members.
     added: BTreeSet<u64>,
-    /// The members at the last look, each with whether it was live.
-    members: Vec<(String, bool)>,
-    /// Those that ceased to be members while they were away.
-    evicted: BTreeSet<String>,
     /// Those whose joining has yet to be confirmed, though the master may list them.
     unconfirmed: Vec<String>,
 }
@@ -121,16 +117,8 @@ impl Operator {
             let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
-        let (added, members, evicted, unconfirmed) = Default::default();
-        Ok(Self {
-            launch: record,
-            security,
-            count: launch.place.machines,
-            added,
-            members,
-            evicted,
-            unconfirmed,
-        })
+        let (added, unconfirmed) = Default::default();
+        Ok(Self { launch: record, security, count: launch.place.machines, added, unconfirmed })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
@@ -156,20 +144,14 @@ impl Operator {
     fn newcomers(&mut self, status: &Status, roll: &Roll) -> Vec<String> {
         let live = status.workers.iter().filter(|worker| worker.presence == Presence::Live);
         let live: BTreeSet<_> = live.map(|worker| &worker.name).collect();
-        let members = status.members.names().iter().map(|name| (name.clone(), live.contains(name))).collect();
-        for (name, was_live) in std::mem::replace(&mut self.members, members) {
-            if !(self.count.is_fixed() || was_live && live.contains(&name)) {
-                self.evicted.insert(name);
-            }
-        }
-        self.evicted.retain(|name| !status.members.contains(name));
         let is_seated = |name: &String| status.members.contains(name) && live.contains(name);
         self.added.extend(
             roll.joined.iter().filter(|(_, name)| is_seated(name)).map(|(incarnation, _)| incarnation),
         );
 
         let joined = roll.joined.iter().filter(|(incarnation, _)| !self.added.contains(incarnation));
-        let wanted: BTreeSet<_> = joined.map(|(_, name)| name).chain(&self.evicted).collect();
+        let evicted = status.evicted.iter().filter(|_| !self.count.is_fixed());
+        let wanted: BTreeSet<_> = joined.map(|(_, name)| name).chain(evicted).collect();
         let is_due = |name: &&String| {
             live.contains(name) && !status.members.contains(name) && !roll.ended.contains(name)
         };

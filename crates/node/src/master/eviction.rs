@@ -67,7 +67,7 @@ impl Master {
         let knows_the_rest = self.members().all(|(_, slot)| slot.incarnation.is_some() || is_overdue(slot));
         if may_evict && knows_the_rest && self.pending_release().is_none() && self.confirm_lead(now) {
             let mut roster = self.changed_roster(&[], &overdue).expect("a majority remains");
-            roster.evicted.extend(overdue.into_iter().filter(|name| self.electorate.voters().contains(name)));
+            roster.evicted.extend(overdue);
             self.sign_off(&mut roster);
             self.adopt_roster(now, roster, "--evict-after", out);
         }

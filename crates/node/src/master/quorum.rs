@@ -36,9 +36,10 @@ pub struct Electorate {
 impl Electorate {
     pub fn of(state: &JobState) -> Self {
         let roster = &state.roster;
-        let kept: BTreeSet<_> = roster.members.names().iter().chain(&roster.evicted).cloned().collect();
         let released = state.release_since_launch().map(|release| &release.members);
         let voters = released.or(roster.first_members.as_ref()).unwrap_or(&roster.members);
+        let evicted = roster.evicted.iter().filter(|name| voters.contains(name));
+        let kept: BTreeSet<_> = roster.members.names().iter().chain(evicted).cloned().collect();
         let voters = voters.names().iter().cloned().collect();
         let required = if kept.is_disjoint(&voters) { kept } else { &kept & &voters };
         Self { voters, required }

@@ -126,6 +126,7 @@ impl Record {
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),
+            evicted: self.state.roster.evicted.clone(),
             // An epoch that started early has no figures to show until its slices are whole.
             epochs: self.epochs.iter().filter(|it| it.serial != self.state.open_serial()).cloned().collect(),
             next: None,

@@ -131,10 +131,12 @@ impl Master {
             old.members.names().iter().chain(add).filter(|name| !remove.contains(name)).collect();
         let members = Membership::new(names).map_err(|error| error.to_string())?;
         let gone = |name: &&String| !members.contains(name);
-        let mut removed = old.removed.iter().chain(old.members.names()).filter(gone).cloned().collect();
+        let mut removed: Vec<_> =
+            old.removed.iter().chain(old.members.names()).filter(gone).cloned().collect();
         forget_the_oldest(&mut removed);
-        let has_a_vote = |name: &&String| self.electorate.voters().contains(*name);
-        let evicted = old.evicted.iter().filter(gone).filter(has_a_vote).cloned().collect();
+        let is_remembered =
+            |name: &&String| self.electorate.voters().contains(*name) || removed.contains(name);
+        let evicted = old.evicted.iter().filter(gone).filter(is_remembered).cloned().collect();
         let first_members = old.first_members.as_ref().unwrap_or(&old.members);
         let first_members = self.record.state.release_since_launch().is_none().then(|| first_members.clone());
         Ok(Roster { version: old.version + 1, members, removed, evicted, first_members, ..*old })

@@ -1,0 +1,14 @@
+# `run` added a machine that an operator had removed
+
+**How it showed.** In an elastic launch a machine hung, and `members remove` exited with 0. When the machine woke it was a member again. Found by a tester of the operator's tools.
+
+**Cause.** `run` takes evicted machines back, and guessed that any member which left while it was silent had been evicted.
+
+**Fix.** It asks. The roster lists the evicted for as long as it lists former members, and no longer only while they have a vote. `members remove` strikes a name from that list,
+so it also keeps out a machine that has been evicted already. The electorate takes only its own voters from the list.
+
+**Cost.** The roster names an evicted worker twice, for up to 1,024 removals. `status --json` gains `evicted`.
+
+**Test.** `test_a_silent_machine_that_an_operator_has_removed_is_not_added_again` in `tests/test_launch.py`.
+
+**Case.** `run_undoes_a_removal`.
