@@ -43,7 +43,7 @@ over half of all, the next needs `--replace`. A launch on under half of the mach
 
 **Later.** Three sound launches were refused. The survivors of a preemption had heard the only master leave, and noted that nowhere; the head now says before its last
 word whether anybody could go on (`test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for`). A machine that came and was lost again before the start no longer counted
-as having left its last launch. And only the last 32 launches were remembered as ruled out, so a spare from before those held the next up; it is now 1,024.
+as having left its last launch, which [was right after all](bug-machines-that-had-not-left.md). And only the last 32 launches were remembered as ruled out, so a spare from before those held the next up; it is now 1,024.
 The tests of these two are in `launch/rendezvous/tests.rs`.
 
 **Cases.** `launch/earlier_launch_goes_on`.

@@ -4,6 +4,7 @@ use std::{
     fmt,
     io::ErrorKind,
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::Duration,
 };
 
@@ -42,6 +43,9 @@ pub struct RunArgument {
     run: String,
     #[command(flatten)]
     security: SecurityFlags,
+    /// Kept once there are any, so that all of one command is about one job.
+    #[arg(skip)]
+    master_dirs_of_run: OnceLock<Vec<PathBuf>>,
 }
 
 impl RunArgument {
@@ -53,9 +57,10 @@ impl RunArgument {
     /// As [`Self::ask`]. The inner error is that no master answers.
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
+        let master_dirs = self.master_dirs()?;
         match operator::ask_among(
-            &self.addresses()?,
-            &|status| self.is_ours(status),
+            &self.addresses(&master_dirs)?,
+            &|status| self.is_ours(&master_dirs, status),
             request,
             &security,
             ANSWER_WITHIN,
@@ -80,16 +85,15 @@ impl RunArgument {
 
     /// A folder stands only for the masters that run in it. The port of a job that has stopped may since have gone
     /// to another, with the same settings.
-    fn is_ours(&self, live: &Status) -> bool {
-        let mut posted =
-            self.master_dirs().into_iter().filter_map(|dir| FileLedger::posted_incarnation(&dir));
+    fn is_ours(&self, master_dirs: &[PathBuf], live: &Status) -> bool {
+        let mut posted = master_dirs.iter().filter_map(|dir| FileLedger::posted_incarnation(dir));
         !Path::new(&self.run).is_dir() || posted.any(|posted| Some(posted) == live.master_incarnation)
     }
 
     /// The status in the newest record that a master has left. Fails only on a record of another version.
     pub fn recorded_status(&self) -> Result<Option<Status>> {
         let mut records = Vec::new();
-        for dir in self.master_dirs() {
+        for dir in self.master_dirs()? {
             match FileLedger::read(&dir) {
                 Err(error) if error.kind() == ErrorKind::Unsupported => {
                     bail!("cannot use the job record in {}: {error}", dir.display());
@@ -107,18 +111,25 @@ impl RunArgument {
         [vec![self.run.clone()], security].concat().join(" ")
     }
 
-    fn master_dirs(&self) -> Vec<PathBuf> {
-        let path = Path::new(&self.run);
-        RunFolder::master_dirs(path)
-            .into_iter()
-            .chain(MachineFolder::master_dirs(path))
-            .chain([path.to_owned()])
-            .collect()
+    /// Where the job's folder keeps a manifest of its own, if it does. The folder may have moved since the record named it.
+    pub fn own_manifests(&self) -> Result<Vec<PathBuf>> {
+        let dirs = self.master_dirs()?;
+        Ok(dirs.iter().flat_map(|dir| ["../manifest", "../../manifest"].map(|way| dir.join(way))).collect())
     }
 
-    fn addresses(&self) -> Result<Vec<String>> {
+    fn master_dirs(&self) -> Result<Vec<PathBuf>> {
+        let path = Path::new(&self.run);
+        let of_run =
+            self.master_dirs_of_run.get().cloned().map_or_else(|| MachineFolder::master_dirs(path), Ok)?;
+        if !of_run.is_empty() {
+            self.master_dirs_of_run.get_or_init(|| of_run.clone());
+        }
+        Ok([RunFolder::master_dirs(path), of_run, vec![path.to_owned()]].concat())
+    }
+
+    fn addresses(&self, master_dirs: &[PathBuf]) -> Result<Vec<String>> {
         if Path::new(&self.run).is_dir() {
-            return Ok(self.master_dirs().iter().filter_map(|dir| FileLedger::posted_address(dir)).collect());
+            return Ok(master_dirs.iter().filter_map(|dir| FileLedger::posted_address(dir)).collect());
         }
         let addresses: Result<_, _> = self.run.split(',').map(flags::address).collect();
         addresses.ok().with_context(|| {

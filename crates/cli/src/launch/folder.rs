@@ -11,11 +11,11 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    os::unix::fs::symlink,
+    os::unix::{fs::symlink, net::UnixStream},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -249,13 +249,43 @@ impl MachineFolder {
         self.path.join(LOGS).join(format!("{node}.log"))
     }
 
-    /// The masters' folders under a `--dir`, or under one of its `run-N`.
-    pub fn master_dirs(root: &Path) -> impl Iterator<Item = PathBuf> {
+    /// The masters' folders under a `--dir`, or under one of its `run-N`. Of several launches, those of the only one
+    /// that runs, or else all, if they are of one job and none runs. Fails if that leaves open which is meant.
+    pub fn master_dirs(root: &Path) -> Result<Vec<PathBuf>> {
+        let master_in = |run: &PathBuf| run.join(Role::Master.name());
         let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
-        runs.chain([root.to_owned()])
-            .filter(|run| lock_in(run).exists())
-            .map(|run| run.join(Role::Master.name()))
+        let runs =
+            runs.chain([root.to_owned()]).filter(|run| lock_in(run).exists() && master_in(run).exists());
+        let mut launches = BTreeMap::<_, BTreeSet<_>>::new();
+        for run in runs {
+            launches
+                .entry(recall(&run, || None).map(|last| (last.job.id.0, last.id)))
+                .or_default()
+                .insert(run);
+        }
+        if launches.len() > 1 {
+            let mut running = launches.clone();
+            running.retain(|_, runs| runs.iter().any(|run| has_a_running_worker(run)));
+            let jobs: BTreeSet<_> = launches.keys().flatten().map(|(job, _)| job).collect();
+            let shown = Vec::from_iter(launches.values().flatten().map(|run| run.display().to_string()));
+            ensure!(
+                running.len() == 1 || running.is_empty() && jobs.len() == 1,
+                "{} holds several jobs; give one of {}",
+                root.display(),
+                shown.join(", ")
+            );
+            if !running.is_empty() {
+                launches = running;
+            }
+        }
+        Ok(launches.values().flatten().map(master_in).collect())
     }
+}
+
+/// To try a lock instead would turn away a `run` that is claiming the folder just then.
+fn has_a_running_worker(path: &Path) -> bool {
+    let folder = Folder::open(&path.join(Role::Worker.name()));
+    folder.is_ok_and(|folder| UnixStream::connect(folder.entry(FolderDisk::SOCKET)).is_ok())
 }
 
 /// It keeps its old name until a launch begins, so that one which is refused leaves the way back open.
@@ -289,6 +319,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         may_go_on: false,
         has_etcd: false,
         follows: Vec::new(),
+        is_stand_in: false,
     });
     Some(LastLaunch { origin, ..last })
 }

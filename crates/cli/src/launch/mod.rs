@@ -124,11 +124,24 @@ impl Launch {
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, follows, .. } = start.clone();
+        let Start { launch: id, job, worker, members, masters, follows, is_stand_in, .. } = start.clone();
         let (rank, origin, evicts) = (self.place.rank, Some(self.request().origin), self.evicts());
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
         let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
-        LastLaunch { id, job, worker, members, rank, origin, masters, evicts, may_go_on, has_etcd, follows }
+        LastLaunch {
+            id,
+            job,
+            worker,
+            members,
+            rank,
+            origin,
+            masters,
+            evicts,
+            may_go_on,
+            has_etcd,
+            follows,
+            is_stand_in,
+        }
     }
 
     /// Whether the launch goes on without a machine that is lost. Later launches must then rule this one out, so it

@@ -196,6 +196,12 @@ impl<'a> Session<'a> {
     fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
+        if self.record.is_stand_in && reports.iter().any(|report| report.has_worker_caught_up) {
+            let record = LastLaunch { is_stand_in: false, ..self.record.clone() };
+            if self.launch.folder.record(&record).is_ok() {
+                self.record = record;
+            }
+        }
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
         let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);

@@ -125,7 +125,8 @@ pub fn launches_in_doubt(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
     }
     let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
     launches.retain(|id, here| {
-        let names: BTreeSet<_> = here.iter().map(|(last, _)| &last.worker).collect();
+        let names: BTreeSet<_> =
+            here.iter().filter(|(last, _)| !last.is_stand_in).map(|(last, _)| &last.worker).collect();
         let is_half_here = |voters: &Membership| {
             voters.names().iter().filter(|name| names.contains(name)).count() * 2 >= voters.names().len()
         };

@@ -36,9 +36,6 @@ pub struct Head {
     last_call: Duration,
     patience: Patience,
     callers: BTreeMap<LinkId, Caller>,
-    /// Machines that have come from another launch, by its id and their name in it. They have left that one, even
-    /// if they are lost again before this one starts.
-    came_from: BTreeMap<(LaunchId, String), Arrival>,
     last_arrival_at: Time,
     phase: Phase,
     decide_at: Time,
@@ -62,7 +59,6 @@ impl Head {
             last_call,
             patience,
             callers: BTreeMap::new(),
-            came_from: BTreeMap::new(),
             last_arrival_at: Time::ZERO,
             phase: Phase::Gathering,
             decide_at: Time::ZERO,
@@ -152,8 +148,8 @@ impl Head {
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        let in_doubt =
-            assignment::launches_in_doubt(&Vec::from_iter(self.came_from.values().chain(arrivals.clone())));
+        // Only those that are here count. One that has come and gone may be back in its last launch.
+        let in_doubt = assignment::launches_in_doubt(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
             let is_last_launch_in_doubt =
                 caller.arrival.last.as_ref().is_some_and(|last| in_doubt.contains(&last.id));
@@ -274,6 +270,7 @@ fn participants(
             address,
             roles,
             succeeds_another: false,
+            is_stand_in: false,
         };
         Participant::new(now, arrival, start)
     });
@@ -289,11 +286,6 @@ impl Machine for Head {
                 let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
                 for (old, _) in self.callers.extract_if(.., |_, caller| is_same(caller)) {
                     out.close(old);
-                }
-                let is_to_join = launch.is_none() && arrival.settings == self.settings;
-                let has_room = self.came_from.len() < 2 * self.settings.machines.max;
-                if let Some(last) = arrival.last.as_ref().filter(|_| is_to_join && has_room) {
-                    self.came_from.insert((last.id, last.worker.clone()), (*arrival).clone());
                 }
                 let caller = Caller {
                     arrival: *arrival,

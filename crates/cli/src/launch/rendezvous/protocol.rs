@@ -195,6 +195,9 @@ pub struct LastLaunch {
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
     pub follows: Vec<LaunchId>,
+    /// It has taken another machine's name, and its worker has yet to catch up. The other may still have the vote.
+    #[serde(default)]
+    pub is_stand_in: bool,
 }
 
 impl LastLaunch {
@@ -253,6 +256,9 @@ pub struct Start {
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
+    /// See [`LastLaunch::is_stand_in`].
+    #[serde(default)]
+    pub is_stand_in: bool,
 }
 
 /// What has become of the machines since the start, by their workers' names.

@@ -8,7 +8,7 @@ use reshuffle_wire::control::LaunchId;
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
+    protocol::{Arrival, FromHead, LastLaunch, NodeKind, Roles, Roll, Stage, Start},
 };
 use crate::launch::place::MachineCount;
 
@@ -33,6 +33,8 @@ pub struct Running {
     machines: BTreeMap<u64, Participant>,
     /// The kinds of node that the launch began with.
     needed: Vec<NodeKind>,
+    /// A machine that had a master has been replaced without a word from it, so that master may still run.
+    has_lost_a_master: bool,
 }
 
 pub struct Participant {
@@ -81,7 +83,7 @@ impl Running {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        Self { own, count, patience, machines, needed }
+        Self { own, count, patience, machines, needed, has_lost_a_master: false }
     }
 
     pub fn id(&self) -> LaunchId {
@@ -103,7 +105,8 @@ impl Running {
         if let Some(last_word) = self.last_word(now) {
             // Machines that do not hear this could go on only under a master of their own.
             let is_over_everywhere = self.head().start.needs_the_head
-                || self.machines.values().all(|machine| machine.stage != Stage::Running);
+                || !self.has_lost_a_master
+                    && self.machines.values().all(|machine| machine.stage != Stage::Running);
             let words = is_over_everywhere.then_some(FromHead::EndsEverywhere).into_iter().chain([last_word]);
             let links = self.machines.values().filter_map(|machine| machine.link);
             return Some(links.flat_map(|link| words.clone().map(move |word| (link, word))).collect());
@@ -239,6 +242,16 @@ impl Running {
             absent().find(|machine| machine.rank == arrival.rank && (is_full || machine.is_gone(now)))
         });
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
+        let is_back = |machine: &Participant| {
+            let had_the_vote = |last: &LastLaunch| {
+                (last.id, &last.worker) == (machine.start.launch, &machine.start.worker) && !last.is_stand_in
+            };
+            machine.host == arrival.host && last.is_some_and(had_the_vote)
+        };
+        let replaced = predecessor.filter(|machine| !is_back(machine));
+        let is_stand_in = replaced.is_some();
+        self.has_lost_a_master |=
+            replaced.is_some_and(|it| it.stage == Stage::Running && it.start.roles.has(NodeKind::Master));
         let worker = match predecessor.map(|machine| (machine.incarnation, machine.start.clone())) {
             Some((incarnation, Start { worker, roles, .. })) => {
                 self.machines.remove(&incarnation);
@@ -261,6 +274,7 @@ impl Running {
             address: arrival.address,
             roles: Roles::default(),
             succeeds_another,
+            is_stand_in,
             ..self.head().start.clone()
         };
         // A head that began alone could only guess its own address.

@@ -162,6 +162,7 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         may_go_on: true,
         has_etcd: false,
         follows,
+        is_stand_in: false,
     };
     Arrival { last: Some(last), ..arrival(number, "2:4") }
 }
@@ -177,7 +178,7 @@ fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
 }
 
 #[test]
-fn a_machine_that_came_and_was_lost_again_has_left_its_last_launch_all_the_same() {
+fn a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch() {
     for has_come in [false, true] {
         let mut meeting = Meeting::new("2:4");
         meeting.arrive(0);
@@ -186,6 +187,32 @@ fn a_machine_that_came_and_was_lost_again_has_left_its_last_launch_all_the_same(
         }
         meeting.pass(LAST_CALL.as_secs() + 1, &[0, 1], &Stage::Waiting);
         let Some(FromHead::Prepare(preparation)) = meeting.last_word_to(1) else { panic!("it still waits") };
-        assert_eq!((preparation.machines, preparation.is_last_launch_in_doubt), (2, !has_come));
+        assert_eq!((preparation.machines, preparation.is_last_launch_in_doubt), (2, true));
     }
+}
+
+#[test]
+fn a_launch_is_not_over_everywhere_if_a_masters_machine_was_replaced_in_silence() {
+    let mut meeting = Meeting::new("2");
+    let with_two_masters = |number| {
+        let mut arrival = arrival(number, "2");
+        arrival.settings.masters = 2;
+        arrival
+    };
+    let patience = Patience { after_success: Duration::MAX / 4, for_a_node: Duration::MAX / 4 };
+    meeting.head = Head::new(&with_two_masters(0), LAST_CALL, patience);
+    for machine in [0, 1] {
+        meeting.say(machine, &ToHead::Arrive(with_two_masters(machine).into(), None));
+    }
+    meeting.pass(2, &[0, 1], &prepared(1));
+    meeting.say(2, &ToHead::Arrive(with_two_masters(2).into(), None));
+    meeting.pass(10, &[0, 2], &Stage::Running);
+    assert!(meeting.start_of(2).unwrap().is_stand_in);
+
+    meeting.out.actions.clear();
+    meeting.pass(1, &[0, 2], &Stage::Failed);
+    assert_eq!(meeting.last_word_to(0), Some(FromHead::Over));
+    let ends_everywhere = message::encode(&FromHead::EndsEverywhere);
+    let says_so = |action: &Action| matches!(action, Action::Send { head, .. } if *head == ends_everywhere);
+    assert!(!meeting.out.actions.iter().any(says_so));
 }
