@@ -57,7 +57,7 @@ impl Earlier {
                 (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
-                         this machine; for a trial beside it, give another --dir"
+                         this machine; for a trial beside it, give another --dir, and with etcd another --etcd-job"
                     )
                 })
             }

@@ -4,6 +4,7 @@ use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use reshuffle_corpus::Location;
+use reshuffle_shell::ledger::etcd::Etcd;
 
 use super::place::PlaceFlags;
 use crate::{
@@ -84,6 +85,12 @@ pub struct LaunchFlags {
 impl LaunchFlags {
     pub fn has_etcd(&self) -> bool {
         self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
+    }
+
+    /// The job's name in etcd and its keys there, if the user has named it. Another job may have had that name.
+    pub fn named_in_etcd(&self) -> Result<Option<(&str, Etcd)>> {
+        let Some(name) = &self.etcd_job else { return Ok(None) };
+        Ok(Some((name, Etcd::new(self.etcd.urls()?, name).map_err(anyhow::Error::msg)?)))
     }
 
     /// The flags that only pass through to a master.

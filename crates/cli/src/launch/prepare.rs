@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
+use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
@@ -56,6 +57,14 @@ impl Launch {
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
             self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
+        if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
+            let is_taken = || {
+                Ok(self
+                    .free_name(name, &etcd, start.job)
+                    .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
+            };
+            self.wait_while(&mut meeting.attendee, &record, is_taken)?;
+        }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
             let is_heard = || record.ask_masters(&self.security, false).iter().any(|it| !it.is_worker_silent);
@@ -68,6 +77,22 @@ impl Launch {
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         Ok(start)
+    }
+
+    /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
+    /// there too, once it has no leader.
+    fn free_name(&self, name: &str, etcd: &Etcd, job: Job) -> Result<Option<String>, String> {
+        let other = etcd.record()?.map(|record| record.state).filter(|state| state.spec.id() != job.id);
+        let Some(other) = other else { return Ok(None) };
+        let was_ours =
+            |last: &LastLaunch| last.job.id == other.spec.id() && last.id >= other.roster.launch.id;
+        let is_free = self.folder.last_launch().is_some_and(was_ours) && etcd.delete_record()?;
+        Ok((!is_free).then(|| {
+            format!(
+                "--etcd-job {name} to be free, which another job has; give another name, or once that job is over \
+                 run `etcdctl del --prefix /reshuffle/{name}/`"
+            )
+        }))
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {

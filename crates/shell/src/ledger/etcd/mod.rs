@@ -123,11 +123,25 @@ impl Etcd {
         )
     }
 
-    fn read(&self) -> Result<Parts, String> {
+    /// Absent also if it cannot be used, which is for a master to report.
+    pub fn record(&self) -> Result<Option<Record>, String> {
+        Ok(parts::join(&self.read()?).ok().flatten())
+    }
+
+    /// Deletes the record, unless a master leads. Returns whether it did.
+    pub fn delete_record(&self) -> Result<bool, String> {
+        let deletion = json!({ "request_delete_range": self.record_range() });
+        self.transact(&[is_absent(&to_base64(&self.leader_key))], vec![deletion])
+    }
+
+    fn record_range(&self) -> Value {
         // '0' follows '/', so this is every key with the prefix.
         let end = format!("{}0", self.record_prefix.trim_end_matches('/'));
-        let range = json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end) });
-        let answer = self.gateway.call("kv/range", &range, ANSWER_WITHIN)?;
+        json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end) })
+    }
+
+    fn read(&self) -> Result<Parts, String> {
+        let answer = self.gateway.call("kv/range", &self.record_range(), ANSWER_WITHIN)?;
         let part = |pair: &Value| {
             let key = String::from_utf8(from_base64(&pair["key"])).ok()?;
             Some((key.strip_prefix(&self.record_prefix)?.to_owned(), from_base64(&pair["value"])))

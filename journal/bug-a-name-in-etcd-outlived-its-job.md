@@ -1,0 +1,17 @@
+# A name in etcd outlived its job
+
+**How it showed.** With `--etcd-job NAME` on the line, the next experiment deleted the last one's data and was then refused, with a remedy that did not help. Found by a tester of the operator's tools.
+
+**Cause.** `run` cleared its folder, and etcd kept the record.
+
+**Fix.** A machine that has a master looks into etcd before it deletes anything. If the record there is of the job that its folder gives up, and no later launch's, it deletes that too, unless a master leads.
+For any other job's it waits, and says what to do.
+
+**Cost.** One read of the record, and up to the 3 s of the last leader's lease.
+
+**Beside it.** `run` advised another `--dir` for a trial beside a running job. With etcd, a launch of the same job under the same name is that job's next launch, and takes it over: it looks just as one
+on new machines does, [which must](bug-an-earlier-launch-went-on.md). The advice now names `--etcd-job` too.
+
+**Test.** `test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not` in `tests/test_launch.py`.
+
+**Cases.** `next_experiment_with_etcd_job`, `trial_stops_the_job_through_etcd`.
