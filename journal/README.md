@@ -163,6 +163,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Changes of membership were confirmed, and then lost](bug-changes-confirmed-and-lost.md)
 - [A start of `up` that failed undid a change of membership](bug-a-failed-start-undid-a-change.md)
+- [`run` added a machine that an operator had removed](bug-run-undid-a-removal.md)
 - [A save counted though its disk was gone](bug-a-save-on-a-lost-disk.md)
 - [A release that trainers held was forgotten](bug-releases-forgotten-in-a-crash.md)
 - [A record of another run replaced this one's](bug-records-of-other-runs.md)
@@ -188,8 +189,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A staged corpus was open to all](bug-staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
+- [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
+- [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)
 - [A stranger stopped a node that restarted](bug-stranger-stopped-a-restarted-node.md)
 - [Made-up names filled memory and cut links](bug-made-up-names.md)
 - [A worker's report steered terminals](bug-report-steered-terminals.md)
@@ -200,9 +203,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
+- [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
+- [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)

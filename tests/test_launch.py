@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -133,6 +134,15 @@ def test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_ru
     assert [figures["epoch"] for figures in second[0].status()["epochs"]] == [0, 1, 2]
 
 
+def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
+    for seed in (1, 2):
+        run_an_epoch(site, corpus, "ab", *flags, "--seed", seed)
+    [stranger] = site.launch("c", *flags, "--seed", 3)
+    stranger.await_line("--etcd-job mine to be free")
+    assert any("/epochs/" in key for key in etcd.list_keys())
+
+
 @pytest.mark.usefixtures("credentials")
 def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so(site, corpus):
     def launch(**parts):
@@ -177,6 +187,29 @@ def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_l
             lambda: any(f" on {members}" in machine.log.read_text() for machine in machines),  # noqa: B023
             f"an epoch begins on {members}",
         )
+
+
+@pytest.mark.parametrize("is_evicted_first", [False, True])
+def test_a_silent_machine_that_an_operator_has_removed_is_not_added_again(site, corpus, is_evicted_first):
+    flags = ["--machines", "2:4", "--evict-after", "10s" if is_evicted_first else "10m"]
+    machines = [site.start(host, *flags, "--machine-rank", rank) for rank, host in enumerate("abcd")]
+    names = train(machines, 0, corpus)
+    head, removed = machines[0], machines.pop()
+
+    def presence(name):
+        return next((it["presence"] for it in head.status()["workers"] if it["name"] == name), None)
+
+    removed.signal_all(signal.SIGSTOP)
+    wait_until(lambda: presence(names[3]) != "live", "it is missed")
+    if is_evicted_first:
+        wait_until(lambda: names[3] not in head.status()["members"], "it is evicted")
+        train(machines, 1, corpus)
+    subprocess.run(["reshuffle", "members", head.dir, "remove", names[3]], check=True)
+    time.sleep(2)  # `run` looks every second
+    removed.signal_all(signal.SIGCONT)
+    wait_until(lambda: presence(names[3]) == "live", "it is back")
+    time.sleep(3)
+    assert head.status()["members"] == names[:3]
 
 
 def run_an_epoch(site, corpus, hosts, *flags):
@@ -263,12 +296,13 @@ def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_
     [
         ({"MASTER_PORT": 29500}, {"MASTER_PORT": 29400}),
         ({"MASTER_PORT": 20001}, {"MASTER_PORT": 29001}),
+        ({"MASTER_PORT": 29501, "RESHUFFLE_PORT": 7600}, {"MASTER_PORT": 29502, "RESHUFFLE_PORT": 7600}),
         ({"PET_RDZV_BACKEND": "c10d", "PET_RDZV_ID": 1}, {"PET_RDZV_BACKEND": "c10d", "PET_RDZV_ID": 2}),
     ],
 )
 def test_jobs_that_meet_at_one_port_do_not_mix_their_machines(network, corpus, ours, theirs):
     def start(host, rank, job):
-        return network.start(host, NNODES=2, NODE_RANK=rank, MASTER_ADDR="a", RESHUFFLE_PORT="", **job)
+        return network.start(host, NNODES=2, NODE_RANK=rank, MASTER_ADDR="a", **{"RESHUFFLE_PORT": ""} | job)
 
     head, stranger = start("a", 0, ours), start("c", 1, theirs)
     wait_until(lambda: re.search("settings|this machine is", stranger.log.read_text()), "it has an answer")
@@ -321,6 +355,34 @@ def test_machines_that_were_evicted_one_by_one_do_not_count_as_half(network, cor
     cut_off(network, "cd", left)
     later = network.launch("cd", "--launch-timeout", "15s", command=["true"])
     assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+@pytest.mark.parametrize("has_caught_up", [False, True])
+def test_a_replacement_counts_towards_half_only_once_it_has_caught_up(network, corpus, has_caught_up):
+    flags = ["--masters", 2, "--senders", 2, "--launch-timeout", "10m"]
+    a, b, c = network.launch("abc", *flags)
+    train([a, b, c], 0, corpus)
+    if has_caught_up:
+        c.cut_power()
+    else:
+        cut_off(network, "ad", "bc")
+        cut_off(network, "bc", "ad")
+    d = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
+    d.await_line("this machine is w2")
+    if has_caught_up:
+        train([a, b, d], 1, corpus)
+        note = d.dir / "run-0/launch.json"
+        wait_until(lambda: not json.loads(note.read_text())["is_stand_in"], "it has noted that")
+        network.lose(b)
+    for machine in (a, d):
+        machine.signal_all(signal.SIGSTOP)
+    for machine in (a, d):
+        machine.cut_power()
+    later = network.launch("ad")
+    if has_caught_up:
+        train(later, 2, corpus)
+    else:
+        later[0].await_line("may go on behind a cut")
 
 
 @pytest.mark.parametrize("proof", ["half are here", "it had ended", "its master is gone", "it was followed"])

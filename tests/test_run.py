@@ -318,6 +318,22 @@ def test_each_of_two_experiments_under_one_dir_finds_its_own_folder_again(
     assert record_in("a/run-1") == [5, 6, 7]
 
 
+def test_a_dir_with_two_jobs_stands_for_the_only_one_that_runs_or_for_neither(site, corpus, tmp_path):
+    def first_slice(folder):
+        argv = ["reshuffle", "slice", tmp_path / folder, "--epoch", "0", "--worker", "w0"]
+        done = subprocess.run(argv, capture_output=True, text=True)
+        return done.stdout or done.stderr
+
+    train(job := site.launch("a"), 0, corpus)
+    site.new_port()
+    train(trial := site.launch("a", "--seed", 1), 5, corpus)
+    assert "holds several jobs" in first_slice("a")
+    finish(trial)
+    assert first_slice("a") == first_slice("a/run-0") != first_slice("a/run-1")
+    finish(job)
+    assert "holds several jobs" in first_slice("a")
+
+
 def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(site, corpus, tmp_path):
     machines = site.launch("ab")
     train(machines, 0, corpus)

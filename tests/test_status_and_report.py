@@ -176,6 +176,13 @@ def test_a_copy_of_a_folder_does_not_stand_for_the_job_that_runs_in_the_original
     assert running.command("members", "remove", "w1") == "w0,w2\n"
 
 
+def test_a_folder_that_was_moved_still_gives_its_slices(up, tmp_path):
+    with up(1) as ended:
+        keys = list(ended.epoch(0)["w0"].keys)
+    ended.run = ended.run.rename(tmp_path / "moved")
+    assert list(map(json.loads, ended.command("slice", "--epoch", 0, "--worker", "w0").splitlines())) == keys
+
+
 def test_the_report_loads_nothing_and_runs_nothing(long_job):
     page = long_job.command("report", "--output", "-")
     assert len(plots_of(page)) == 4

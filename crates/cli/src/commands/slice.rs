@@ -40,7 +40,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
-    let path = args.manifest.unwrap_or_else(|| status.corpus.manifest.into());
+    let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == status.spec.corpus);
+    let own_manifests = args.run.own_manifests()?;
+    let path = args.manifest.or_else(|| own_manifests.into_iter().find(is_the_jobs));
+    let path = path.unwrap_or_else(|| status.corpus.manifest.into());
     let manifest = Manifest::open(&path)?;
     ensure!(
         manifest.digest() == status.spec.corpus,
