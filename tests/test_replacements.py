@@ -79,6 +79,22 @@ def test_a_blank_master_that_indexed_a_changed_corpus_goes_on_once_that_is_put_b
     assert_whole(cluster.epoch(7), corpus)
 
 
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_job_takes_back_its_manifest_from_a_later_job_on_a_corpus_that_has_grown(
+    up, corpus, tmp_path, name
+):
+    first = up(3, *NO_SPARE)
+    first.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    (tmp_path / "cache").mkdir()
+    second = up(1, environment={"XDG_CACHE_HOME": str(tmp_path / "cache")})
+    set_flag(second, "s0", "--manifest", flag(first, name, "--manifest"))
+    restart(second, "s0")
+    wait_until(lambda: "manifest anew" in second.log.read_text(), "the second job's sender has its own")
+    restart(first, name)
+    assert_whole(first.epoch(7), corpus)
+
+
 def test_a_sender_makes_a_damaged_manifest_anew(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     manifest = Path(shutil.copy(flag(cluster, "s0", "--manifest"), tmp_path / "own.manifest"))

@@ -52,6 +52,11 @@ pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Mani
     .ok()?
 }
 
+/// The job's manifest, if another job's has taken its place at `path`.
+pub fn take_back(path: &Path, digest: [u8; 32]) -> Option<Manifest> {
+    reshuffle_corpus::take_back(path, digest).inspect_err(|error| tracing::warn!("{error}")).ok()?
+}
+
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
     with_progress(|progress| {
         reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), progress)

@@ -91,9 +91,15 @@ pub fn run(args: Args) -> Result<()> {
     let recorded = record.map(|record| record.state.spec);
     let is_recorded =
         |manifest: &Manifest| recorded.as_ref().is_some_and(|it| it.corpus == manifest.digest());
-    let open_manifest = || match Manifest::open(&manifest_path) {
-        Ok(manifest) if is_recorded(&manifest) || args.launch.is_some() => Ok(manifest),
-        _ => match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
+    let open_manifest = || {
+        let at_hand =
+            Manifest::open(&manifest_path).ok().filter(|it| is_recorded(it) || args.launch.is_some());
+        if let Some(manifest) =
+            at_hand.or_else(|| indexing::take_back(&manifest_path, recorded.as_ref()?.corpus))
+        {
+            return Ok(manifest);
+        }
+        match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
             // The record does not say which release began the job.
             (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
                 Err(error.after_change_of_rules(corpus.selection.rules))
@@ -102,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
                 indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
             }
             (outcome, _) => outcome,
-        },
+        }
     };
     let opened =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? };

@@ -12,7 +12,10 @@ mod records;
 mod synthetic;
 mod validation;
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 pub use options::IndexOptions;
 use reshuffle_folder::refuse_planted;
@@ -48,7 +51,7 @@ pub fn index(
 }
 
 /// Replaces a manifest that is damaged or of another day by the one with this digest, if the corpus gives that now.
-/// Otherwise it stays as it is, since it may be another job's, and the result is `None`.
+/// Otherwise the result is `None`.
 pub fn remake(
     location: &Location,
     manifest_path: &Path,
@@ -71,8 +74,31 @@ pub fn remake(
     if draft.digest() != digest {
         return fs::remove_file(&draft_path).map(|()| None).map_err(&failed);
     }
-    fs::rename(&draft_path, manifest_path).map_err(&failed)?;
-    Manifest::open(manifest_path).map(Some)
+    put_in_place(&draft, manifest_path).map(Some)
+}
+
+/// The manifest with this digest, if [`remake`] has set it aside. The corpus may no longer give it.
+pub fn take_back(manifest_path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
+    let (path, failed) = (set_aside_path(manifest_path, digest), CorpusError::writing(manifest_path));
+    if !path.exists() {
+        return Ok(None);
+    }
+    refuse_planted(manifest_path).map_err(&failed)?;
+    let _lock = ProgressMeter::new(&|_| {}).lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
+    existing(&path)?.filter(|it| it.digest() == digest).map(|it| put_in_place(&it, manifest_path)).transpose()
+}
+
+/// The one that is there may be another job's only copy, so it is set aside. The caller holds the lock.
+fn put_in_place(manifest: &Manifest, path: &Path) -> Result<Manifest, CorpusError> {
+    if let Some(old) = existing(path)?.filter(|old| old.digest() != manifest.digest()) {
+        fs::rename(path, set_aside_path(path, old.digest())).map_err(CorpusError::writing(path))?;
+    }
+    fs::rename(manifest.path(), path).map_err(CorpusError::writing(path))?;
+    Manifest::open(path)
+}
+
+fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {
+    beside(manifest_path, &format!(".{:.16}", blake3::Hash::from(digest).to_hex()))
 }
 
 fn open_or_make(
