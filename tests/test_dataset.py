@@ -2,9 +2,11 @@
 
 import copy
 import itertools
+import signal
 import tracemalloc
 import warnings
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -15,7 +17,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
-from reshuffle.torch import Dataset, load_loader_state
+from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 
 BATCH = 8
 
@@ -117,6 +119,47 @@ def test_a_stateful_loader_resumes_at_the_exact_sample(up, options, steps):
     dataset.set_epoch(1)
     assert keys_of(loader) == dataset.part.keys != expected
     assert dataset.part.epoch == 1
+
+
+class Beside(torch.utils.data.Dataset):
+    """Has samples of its own before the dataset's, and keeps that one's state within its own."""
+
+    def __init__(self, dataset):
+        self.dataset = dataset
+
+    def __len__(self):
+        return 3 * BATCH + len(self.dataset)
+
+    def __getitem__(self, index):
+        return (f"own{index}", b"") if index < 3 * BATCH else self.dataset[index - 3 * BATCH]
+
+    def state_dict(self):
+        return {"inner": self.dataset.state_dict()}
+
+    def load_state_dict(self, state):
+        self.dataset.load_state_dict(state["inner"])
+
+
+@pytest.mark.parametrize("batches", [0, 2])
+@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped"])
+def test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_end(up, way, batches):
+    def open_loader():
+        dataset = dataset_on(cluster, tail="pad", check_reads=way != "unchecked")
+        read = Beside(dataset) if way == "wrapped" else dataset
+        return dataset, StatefulDataLoader(read, BATCH, shuffle=way == "shuffled")
+
+    cluster = up(1)
+    dataset, loader = open_loader()
+    dataset.set_epoch(0)
+    first = keys_of(itertools.islice(loader, len(loader)))
+    dataset.set_epoch(1)
+    got = keys_of(itertools.islice(loader, batches)) if batches else []
+    state = copy.deepcopy(loader.state_dict())
+
+    dataset, loader = open_loader()
+    load_loader_state(loader, state)
+    dataset.set_epoch(1)
+    assert sorted(got + keys_of(loader)) == sorted(first)
 
 
 @pytest.mark.parametrize(("tail", "after_the_end"), [("drop", 1), ("pad", 1), ("uneven", 0)])
@@ -307,3 +350,32 @@ def test_a_batch_holds_only_one_untransformed_sample_at_a_time(up, tmp_path):
         tracemalloc.stop()
     assert dict(items) == {key: len(sample) for key, sample in corpus.items()}
     assert peak_bytes < 4 * sample_bytes
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_a_dataset_waits_for_its_worker_at_any_point_of_a_run(up, monkeypatch, fault):
+    cluster = up(1)
+    dataset, resumed = dataset_on(cluster, tail="pad"), dataset_on(cluster, tail="pad")
+    impatient = Dataset(cluster.socket("w0"), tail="pad", timeout=0)
+    dataset.set_epoch(0)
+    resumed.load_state_dict(dataset.state_dict(consumed=BATCH))
+    monkeypatch.setattr("reshuffle.torch._base.STARTUP_TIMEOUT_S", 0.1)
+    if fault == "pause":
+        cluster.signal("w0", signal.SIGSTOP)
+    else:
+        cluster.kill("w0")
+    with ThreadPoolExecutor() as pool:
+        try:
+            with pytest.raises(reshuffle.Timeout):
+                len(impatient)
+            calls = [
+                pool.submit(resumed.set_epoch, 0),
+                pool.submit(lambda: EpochLoader(DataLoader(dataset_on(cluster, tail="pad"), BATCH))),
+            ]
+            assert not wait(calls, timeout=3).done
+        finally:
+            if fault == "pause":
+                cluster.signal("w0", signal.SIGCONT)
+            else:
+                cluster.restart("w0")
+    assert (len(resumed), len(calls[1].result())) == (101 - BATCH, 13)

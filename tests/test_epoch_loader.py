@@ -794,6 +794,100 @@ def test_every_position_is_exact_under_a_wrapper_that_fetches_ahead(
         assert samples_before(loader) == len(loop.stepped_on)
 
 
+def loader_that_raises(dataset, bad, error=OSError, **options):
+    """A DataLoader of batches of 8, of which each raises that has one of these samples."""
+    decode = dataset.transform
+
+    def transform(key, sample):
+        if int(Path(key).stem) in bad:
+            raise error(key)
+        return decode(key, sample)
+
+    dataset.transform = transform
+    return DataLoader(dataset, 8, **options)
+
+
+def passing_over_errors(loader):
+    batches = iter(loader)
+    while True:
+        try:
+            yield next(batches)
+        except OSError:
+            continue
+        except StopIteration:
+            return
+
+
+def good_batches(order, bad):
+    """Where each begins in the order of all epochs, and its samples."""
+    starts = [start for first in range(0, len(order), 101) for start in range(first, first + 101, 8)]
+    batches = {start: order[start:end] for start, end in pairwise([*starts, len(order)])}
+    return {start: batch for start, batch in batches.items() if not bad & set(batch)}
+
+
+def prepared_by_us(loader):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    return prepare(Accelerator(cpu=True), loader)
+
+
+@pytest.mark.parametrize(("wrap", "processes"), [(EpochLoader, 0), (EpochLoader, 2), (prepared_by_us, 0)])
+@pytest.mark.parametrize("lead", [0, 2])
+def test_a_loop_may_pass_over_batches_that_raise(open_dataset, order, wrap, processes, lead):
+    bad = {order[0], order[40], order[48], order[100]}
+    loader, loop = wrap(loader_that_raises(open_dataset(), bad, num_workers=processes)), Loop()
+    good = good_batches(order, bad)
+    for _ in range(EPOCHS):
+        for batch in fetch_ahead(passing_over_errors(loader), lead) if lead else passing_over_errors(loader):
+            loop.train(batch)
+            before = samples_before(loader)
+            assert loop.stepped_on == [it for start in good if start < before for it in good[start]]
+    assert loop.stepped_on == [it for batch in good.values() for it in batch]
+
+
+@pytest.mark.parametrize("steps", [False, True])
+def test_a_run_that_a_bad_batch_ends_resumes_at_it(open_dataset, order, steps):
+    loader, loop = EpochLoader(loader_that_raises(open_dataset(), {order[40]})), Loop()
+    with pytest.raises(OSError, match="bin"):  # noqa: PT012
+        for batch in loader:
+            if steps:
+                loop.train(batch)
+    assert samples_before(loader) == 40
+
+
+def test_a_resume_may_have_only_a_bad_batch_left(open_dataset, order):
+    bad = {order[100]}
+    saver, loop = EpochLoader(loader_that_raises(open_dataset(), bad)), Loop()
+    for batch in passing_over_errors(saver):
+        loop.train(batch)
+    loader = EpochLoader(loader_that_raises(open_dataset(), bad))
+    loader.load_state_dict(saver.state_dict())
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in passing_over_errors(loader):
+            loop.train(batch)
+    assert loop.stepped_on == [it for batch in good_batches(order, bad).values() for it in batch]
+
+
+def test_a_pass_that_was_interrupted_does_not_seem_to_be_over(open_dataset, order):
+    batches = iter(EpochLoader(loader_that_raises(open_dataset(), {order[0]}, KeyboardInterrupt)))
+    with pytest.raises(KeyboardInterrupt):
+        next(batches)
+    with pytest.raises(reshuffle.Error, match="cannot go on after KeyboardInterrupt"):
+        next(batches)
+
+
+def pass_over_a_bad_batch_in_one_replica(_, socket):
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader = EpochLoader(loader_that_raises(dataset, {7}), dp_rank=0)
+    assert len(list(passing_over_errors(loader))) == len(loader) - 1
+
+
+def test_every_rank_of_a_replica_passes_over_a_bad_batch(up, tmp_path):
+    run_group(tmp_path, pass_over_a_bad_batch_in_one_replica, [up(1).socket("w0")] * 2)
+
+
 def test_a_batch_that_is_fetched_between_a_backward_pass_and_its_step_is_not_counted(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
     batch = next(batches := iter(loader))
@@ -1053,3 +1147,83 @@ def test_accelerates_position_is_exact_under_a_wrapper_that_fetches_ahead(open_d
         if accelerator.sync_gradients:
             stepped_on = len(loop.model.trained_on)
         assert samples_before(loader) == stepped_on
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("change", ["name", "state"])
+@pytest.mark.parametrize("reads_length_early", [False, True])
+def test_lightning_resumes_whatever_a_subclass_does_to_its_state(
+    lightning_parts, open_dataset, order, tmp_path, change, reads_length_early
+):
+    from reshuffle.lightning import DataModule
+
+    make_trainer, make_module, _ = lightning_parts
+
+    class Scheduled(make_module):
+        def configure_optimizers(self):
+            assert not reads_length_early or self.trainer.estimated_stepping_batches
+            return super().configure_optimizers()
+
+    class Own(DataModule):
+        def state_dict(self):
+            return {"own": 1}
+
+        def load_state_dict(self, state):
+            assert state == {"own": 1}
+
+    trainer, module, resumed = make_trainer(max_steps=17), Scheduled(), Scheduled()
+    trainer.fit(module, (Own if change == "state" else DataModule)(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, Own(DataLoader(open_dataset(), 8)), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(("limit", "steps_at_start"), [(1.0, False), (7, False), (1.0, True)])
+def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
+    open_dataset, tmp_path, limit, steps_at_start
+):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.steps = torch.nn.Parameter(torch.zeros(101))
+            self.register_buffer("ends", torch.zeros(()))
+
+        def training_step(self, batch, batch_idx):
+            self.manual_backward(-self.steps[batch["x"]].sum())
+            if (batch_idx + 1) % 5 == 0 or (self.trainer.is_last_batch and self.current_epoch):
+                self.step()
+            if self.trainer.ckpt_path is None and self.current_epoch and batch_idx in (0, 5):
+                self.trainer.save_checkpoint(tmp_path / f"batch{batch_idx}.ckpt")
+
+        def step(self):
+            self.optimizers().step()
+            self.optimizers().zero_grad()
+
+        def on_train_epoch_start(self):
+            if steps_at_start:
+                self.step()
+
+        def on_train_epoch_end(self):
+            self.ends += 1
+            if self.trainer.ckpt_path is None:
+                self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def fit(checkpoint=None):
+        options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
+        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
+        trainer.fit(module, DataModule(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        return module.steps.tolist(), module.ends.item()
+
+    unbroken = fit()
+    for name in ("epoch0", "batch0", "batch5", "epoch1"):
+        assert fit(tmp_path / f"{name}.ckpt") == unbroken, name

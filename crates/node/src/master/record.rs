@@ -80,6 +80,11 @@ impl Record {
         self.term == 0 && self.voided.is_empty() && release.is_none() && roster.version == 1
     }
 
+    /// A blank record of another job does not: its master had only guessed, or was refused.
+    pub fn binds_a_master_of(&self, spec: &JobSpec) -> bool {
+        !self.is_blank() || self.state.spec.id() == spec.id()
+    }
+
     pub fn check_job(&self, spec: &JobSpec) -> Result<(), Exit> {
         if self.state.spec.id() == spec.id() {
             return Ok(());
@@ -156,6 +161,7 @@ impl Record {
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),
+            evicted: self.state.roster.evicted.clone(),
             // An epoch that started early has no figures to show until its slices are whole.
             epochs: self.epochs.iter().filter(|it| it.serial != self.state.open_serial()).cloned().collect(),
             next: None,
