@@ -12,16 +12,22 @@ A leftover that began with the same `--workers` was still resumed, with its evic
 if that has just the given members, so that every slice is a new job's; or if the worker has run throughout; or if most of its workers bring that run. Otherwise it turns the worker away, begins no job either, and `status` says to empty the folder or
 give `keep --force`.
 
+One folder with just the given members still gave a new job the earlier one's `Job.epoch`, and a trainer that starts from that skips epochs. Now such a copy is taken, but no worker is told of it and nothing is decided until
+half of the voters bring that run, one has run throughout, or the operator gives `keep --force` (`may_be_left_over`). Half is what a job of two has left when it loses its master's machine.
+We first tried to turn that worker away too. But then an ordinary restart that meets a blank standby first was told to empty its folder, and the standby learnt nothing.
+
 **What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
 `a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.
+Where that worker is one of several, the twin is a job whose master and other workers have been replaced while its trainers read on. That may cost them only time.
 
-A leftover with just the given members is resumed too. Every slice is a new job's, but `status` and `Job.epoch` show the earlier job's epoch until the first release. To ask would stop a job that has lost its record and
-all disks but one, which must go on by itself. `a_new_job_does_not_resume_a_leftover_that_has_the_same_workers` is expected to fail.
+Half of the folders or more. They are all that a job has left after a power cut that takes the master's record, and a new master must rebuild it from them.
+`a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` is expected to fail.
 
 **Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A job that has shrunk to half or less takes a command if its record is lost and all its workers restart.
+So does any job that loses its record and most of its disks while the other workers restart. A master with no record serves no restarted worker until half of them have come.
 
 **Tests.** In `tests/test_two_masters.py`: `test_a_standby_with_the_record_of_a_longer_run_lures_no_worker`, `test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job` and
-`test_a_new_job_does_not_take_its_members_from_a_leftover_folder`, and `test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word`.
-In `crates/node/tests/quorums.rs`: `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.
+`test_a_new_job_does_not_take_its_members_from_a_leftover_folder`, and the two after it.
+In `crates/node/tests/quorums.rs`: `a_new_job_does_not_resume_a_leftover_that_began_with_the_same_workers` and `a_new_job_does_not_resume_a_leftover_that_has_the_same_workers`. In `tests/test_etcd.py`: `test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed`.
 
 **Cases.** `masters/standby_with_an_old_record`, `masters/standby_of_another_run_lures`, `masters/folder_of_a_failed_launch`, `masters/leftover_folder_sets_members`.

@@ -27,7 +27,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_does_not_resume_a_leftover_that_has_the_same_workers` | It [cannot be told from a job that has lost its other disks](bug-records-of-other-runs.md). |
+| `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |

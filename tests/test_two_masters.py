@@ -532,6 +532,30 @@ def test_a_new_job_does_not_take_its_members_from_a_leftover_folder(up, corpus):
 
 
 @pytest.mark.parametrize("job", ["new", "under way"])
+def test_a_lone_folder_with_the_same_workers_gives_no_epoch_without_an_operators_word(up, corpus, job):
+    cluster = up(3)
+    cluster.epoch(5)
+    for name in cluster.nodes:
+        cluster.kill(name)
+    for name in ("m0", "w1", "w2"):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    for name in cluster.nodes:
+        cluster.restart(name)
+    wait_until(lambda: await_advice(cluster)[-2:] == ["keep", "--force"], "the master asks")
+    assert cluster.connect("w0").job() is None
+    if job == "new":
+        cluster.kill("w0")
+        restart(cluster, "m0", wiped=True)
+        shutil.rmtree(cluster.nodes["w0"]["dir"])
+        cluster.restart("w0")
+    else:
+        subprocess.run(await_advice(cluster), check=True)
+    known = wait_until(cluster.connect("w0").job, "w0 hears of the job")
+    assert known.epoch == (None if job == "new" else 5)
+    assert_whole(cluster.epoch(6), corpus)
+
+
+@pytest.mark.parametrize("job", ["new", "under way"])
 def test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word(up, corpus, job):
     cluster = up(3)
     cluster.command("members", "remove", "w1", "w2")

@@ -1185,12 +1185,54 @@ fn workers_that_join_one_by_one_are_named_to_nobody_until_a_release_is_due() {
     assert_eq!(restarts_told_to(&stage, W0), []);
 }
 
-/// A job that has lost its record and its other disks looks the same, and must go on by itself. The slices are those
-/// of a new job, but `Job.epoch` is the earlier one's.
+/// A blank master, to which all workers have come. The first so many have folders of one run, and the rest empty ones.
+fn with_folders(folders: usize, workers: usize) -> (Stage, Vec<LinkId>) {
+    let (mut stage, links) = (Stage::new(workers, Default::default()), (10..).map(LinkId).take(workers));
+    for (number, link) in links.clone().enumerate() {
+        let state = (number < folders).then(|| record_of(workers).state);
+        stage.greet(link, &format!("w{number}"), remembering(state, None));
+    }
+    let links = Vec::from_iter(links);
+    (0..2).for_each(|_| stage.answer_polls(&links));
+    (stage, links)
+}
+
+fn tells_of_an_epoch((stage, links): &(Stage, Vec<LinkId>)) -> bool {
+    let mut orders = links.iter().flat_map(|&link| stage.orders_to(link));
+    orders.any(|order| matches!(order, Order::Direct(it) if it.release.is_some()))
+}
+
+/// The slices would be those of a new job, but `Job.epoch` the earlier one's.
+#[test]
+fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
+    for (folders, workers) in [(1, 3), (1, 4)] {
+        let mut job = with_folders(folders, workers);
+        assert!(!tells_of_an_epoch(&job) && !job.0.status().leads);
+        assert!(job.0.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+        job.0.say(OPERATOR, &change(&[], &[], true));
+        job.0.answer_polls(&job.1);
+        assert!(tells_of_an_epoch(&job) && job.0.status().leads);
+    }
+}
+
+#[test]
+fn a_job_that_has_begun_takes_no_epoch_from_the_leftover_of_a_worker_that_is_no_member() {
+    let mut stage = elected(3);
+    stage.greet(LinkId(13), "w3", remembering(Some(record().state), None));
+    assert_eq!(stage.status().epoch, None);
+}
+
+#[test]
+fn a_master_with_no_record_resumes_from_half_of_the_folders_with_no_operator() {
+    for (folders, workers) in [(1, 1), (1, 2), (2, 3), (2, 4)] {
+        let job = with_folders(folders, workers);
+        assert!(tells_of_an_epoch(&job) && job.0.status().leads);
+    }
+}
+
+/// This is a case of the test above, and only one of the two can pass.
 #[test]
 #[ignore = "a known issue"]
-fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
-    let mut stage = Stage::new(3, Default::default());
-    stage.greet(W0, "w0", remembering(Some(record().state), None));
-    assert_eq!(stage.status().epoch, None);
+fn a_new_job_does_not_resume_one_that_has_left_half_of_its_folders() {
+    assert!(!tells_of_an_epoch(&with_folders(2, 4)));
 }

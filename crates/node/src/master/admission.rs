@@ -141,7 +141,8 @@ impl Master {
                 if let Some(voided) = voter.voided {
                     self.take_void(now, voided, out);
                 }
-                let mut votes = Votes::of(&voter);
+                let mut votes =
+                    Votes { brought_run: remembered.map(|it| it.roster.run), ..Votes::of(&voter) };
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;

@@ -142,6 +142,7 @@ impl Master {
         self.pending_launch().is_none()
             && self.doubtful_copy.is_none()
             && !self.awaits_standbys
+            && !self.may_be_left_over()
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 

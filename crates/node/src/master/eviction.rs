@@ -134,6 +134,16 @@ impl Master {
                 some_of(names.clone()),
                 removal_command(names, " --force")
             ),
+            None if missing.is_empty() && self.may_be_left_over() => {
+                let has_it =
+                    |name: &&String| self.workers[*name].votes.brought_run == self.record.state.run();
+                format!(
+                    "this master's record is a copy from {}, and may be left from an earlier job; for a new job, \
+                     empty those folders and the master's; or go on from that folder by \
+                     `reshuffle members RUN keep --force`",
+                    some_of(members.iter().filter(has_it))
+                )
+            }
             None if missing.is_empty() => "an election is under way".into(),
             None => format!(
                 "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",

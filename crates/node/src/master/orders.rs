@@ -36,7 +36,8 @@ impl Master {
         if !has_quorum && state.release.is_none() && live * 2 <= state.roster.members.names().len() {
             return;
         }
-        let (witness, workers) = (self.witness(), self.workers.values_mut());
+        let (witness, may_be_left_over) = (self.witness(), self.may_be_left_over());
+        let workers = self.workers.values_mut().filter(|_| !may_be_left_over);
         let workers =
             workers.filter(|slot| has_quorum || witness.vouches_for(slot) || !slot.votes.knows_other_masters);
         let workers = workers.filter_map(|slot| Some((slot.link?, &mut slot.told)));

@@ -127,7 +127,8 @@ impl Master {
         let is_harmless = theirs.release.is_none() && theirs.key() <= ours.key();
         let may_be_ours = ours.release.is_none() && self.fits_given_members(theirs);
         let is_vouched_for = copy.is_in_use || self.takes_doubtful_copies;
-        if is_harmless || may_be_ours && (is_vouched_for || self.has_only_given_members(theirs)) {
+        let is_taken_on_trial = self.record.term == 0 && self.has_only_given_members(theirs);
+        if is_harmless || may_be_ours && (is_vouched_for || is_taken_on_trial) {
             return None;
         }
         let line = if may_be_ours && self.believes(copy) {
@@ -160,6 +161,26 @@ impl Master {
         None
     }
 
+    /// Whether the record is only a copy from under half of the workers' folders, none of which is known to be in use.
+    /// Those may be left from an earlier run, so nobody is told of its epoch, and nothing is decided.
+    pub(super) fn may_be_left_over(&self) -> bool {
+        let is_a_copy = self.record.term == 0 && self.launch.is_none();
+        let Some(run) = self.record.state.run().filter(|_| is_a_copy) else { return false };
+        let bringers =
+            self.workers.values().filter(|it| it.rights.is_required && it.votes.brought_run == Some(run));
+        bringers.count() * 2 < self.electorate.required().len()
+            && !self.takes_doubtful_copies
+            && !self.workers.values().any(|slot| slot.votes.is_caught_up())
+    }
+
+    /// At an operator's word.
+    pub(super) fn go_on_from_the_copy(&mut self) {
+        self.takes_doubtful_copies |= self.doubtful_copy.is_some();
+        for slot in self.workers.values_mut().filter(|slot| slot.link.is_some()) {
+            slot.votes.brought_run = self.record.state.run().or(slot.votes.brought_run);
+        }
+    }
+
     /// Whether a master that was started with these members can have been meant for that job.
     fn fits_given_members(&self, state: &JobState) -> bool {
         let given = &self.given_members;
@@ -168,7 +189,7 @@ impl Master {
             || state.release.as_ref().is_some_and(|release| release.members == *given)
     }
 
-    /// If so, it gives every worker the slices that a new job would.
+    /// If so, it gives every worker the slices that a new job would, though it [may be left over](Self::may_be_left_over).
     fn has_only_given_members(&self, state: &JobState) -> bool {
         let given = &self.given_members;
         state.roster.members == *given

@@ -116,7 +116,7 @@ impl Master {
             self.withdraw_outdated_proposal();
         }
         if force {
-            self.takes_doubtful_copies |= self.doubtful_copy.is_some();
+            self.go_on_from_the_copy();
             // The word is for masters that are stopped. Those that run must still hear of processes that were replaced.
             if !self.hears_quorum(now) {
                 self.void_earlier_votes(now, out);
