@@ -8,11 +8,15 @@ of the job before was still running. A user who took the error's advice and inde
 
 **Cause.** The refused master had saved a blank record, which at the next start vouched for the manifest. And any node's term counted as proof that the job had begun.
 
-**Fix.** A blank record vouches for nothing, and binds no master of another job. Only a worker that remembers this job, and has had a master of it, lifts the objection. Until then the master welcomes nobody, so it
-leaves no such worker behind. A corpus that is missing or does not answer is treated as one that has changed.
+**Fix.** A blank record vouches for nothing, and binds no master of another job. The objection is lifted only if most of the members remember this job, and have had a master of it. Until then the master welcomes nobody, so it
+leaves no such worker behind. A corpus that is missing, unusable or does not answer is treated as one that has changed. Before it exits the master blanks its record and lists the corpus again, and goes on if that is now sound.
 
-A master that has its own record, or has copied it from etcd at an earlier start, resumes that job as before, and does not list the corpus.
+A second tester broke the first version of this, in which one worker was enough and the record was kept: `leftover_lifts_the_objection`, `etcd_refusal_holds_only_once`, `store_blip_is_final`,
+`standby_exits_on_a_stray_folder`, and in the fix beside it `guess_counts_first_members` and `remake_refuses_an_old_exclude`.
 
-**Cost.** A standby that has never led lists the corpus at each start. With etcd, a job that has lost its master's folder and most workers' disks may need its corpus unchanged to go on.
+A master that has its own record resumes that job as before, and does not list the corpus. So does one that has copied it from etcd and was stopped before its workers came.
+With `--etcd-job`, a blank master whose corpus does not give that job's manifest exits with 2, since it cannot be told from a new job under a used name (`etcd_standby_exits_on_a_stray_file`). It starts once the corpus is put back.
 
-**Tests.** `tests/test_replacements.py`: the two on a new job, and `test_a_blank_master_takes_over_while_the_corpus_is_missing`.
+**Cost.** A standby that has never led lists the corpus at each start. A job that has lost its master's folder and half of its workers' disks needs its corpus unchanged to go on.
+
+**Tests.** `tests/test_replacements.py`: `test_a_new_job_refuses_a_changed_corpus_each_time_whatever_is_left` and those after it.

@@ -6,12 +6,21 @@ from pathlib import Path
 
 import pytest
 
-from cluster import assert_whole, wait_until
+from cluster import assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
 from test_two_masters import flag, restart, set_flag, status_of
 
 # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
 NO_SPARE = ("--spare", 0)
+
+
+@pytest.fixture
+def etcd_flags(request, tmp_path):
+    if not request.param:
+        return []
+    etcd = Etcd(tmp_path / "etcd")
+    request.addfinalizer(etcd.kill)
+    return ["--etcd", etcd.url]
 
 
 def add_a_file(_corpus, folder):
@@ -30,9 +39,9 @@ def await_refusal_of_w0(cluster):
     wait_until(lambda: "belongs to another job" in log.read_text(), "w0 is turned away")
 
 
-def index(tmp_path):
+def index(tmp_path, *flags):
     manifest = tmp_path / "own.manifest"
-    subprocess.run(["reshuffle", "index", tmp_path / "corpus", "--manifest", manifest], check=True)
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus", "--manifest", manifest, *flags], check=True)
     return manifest
 
 
@@ -114,14 +123,9 @@ def leave_the_scheme_to_its_default(cluster):
     del argv[argv.index("--scheme") : argv.index("--scheme") + 2]
 
 
-@pytest.mark.parametrize("has_etcd", [False, True])
-def test_a_blank_master_that_is_given_no_scheme_takes_the_jobs(up, corpus, tmp_path, request, has_etcd):
-    flags = []
-    if has_etcd:
-        etcd = Etcd(tmp_path / "etcd")
-        request.addfinalizer(etcd.kill)
-        flags = ["--etcd", etcd.url]
-    cluster = up(3, "--transport", "peers", "--scheme", "ring", *flags)
+@pytest.mark.parametrize("etcd_flags", [False, True], indirect=True)
+def test_a_blank_master_that_is_given_no_scheme_takes_the_jobs(up, corpus, etcd_flags):
+    cluster = up(3, "--transport", "peers", "--scheme", "ring", *etcd_flags)
     cluster.epoch(0)
     leave_the_scheme_to_its_default(cluster)
     restart(cluster, "m0", wiped=True)
@@ -146,12 +150,13 @@ def test_a_scheme_is_taken_neither_from_a_minority_nor_over_a_flag(up, is_named)
     assert status_of(cluster, "m0")["spec"]["scheme"] == "lookahead"
 
 
-def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path):
+def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path, leftovers=()):
     """By hand. It leaves the relay and the sender, which keep no state, as they are."""
     names = ["m0", *cluster.workers]
     for name in names:
         cluster.kill(name)
-        shutil.rmtree(cluster.nodes[name]["dir"])
+        if name not in leftovers:
+            shutil.rmtree(cluster.nodes[name]["dir"])
     add_a_file(corpus, tmp_path / "corpus")
     for name in names:
         cluster.restart(name)
@@ -165,10 +170,15 @@ def assert_refuses_the_added_file(cluster):
     assert "stray was added" in cluster.log.read_text().rpartition("error: ")[2]
 
 
-def test_a_new_job_refuses_a_changed_corpus_each_time_whatever_nodes_run_on(up, corpus, tmp_path):
-    cluster = up(3)
+@pytest.mark.parametrize(
+    ("etcd_flags", "leftovers"), [(False, []), (False, ["w0"]), (True, [])], indirect=["etcd_flags"]
+)
+def test_a_new_job_refuses_a_changed_corpus_each_time_whatever_is_left(
+    up, corpus, tmp_path, etcd_flags, leftovers
+):
+    cluster = up(3, *etcd_flags)
     cluster.epoch(0)
-    start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path)
+    start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path, leftovers)
     for _ in range(2):
         assert_refuses_the_added_file(cluster)
         cluster.restart("m0")
@@ -196,4 +206,51 @@ def test_a_blank_master_takes_over_while_the_corpus_is_missing(up, corpus, tmp_p
     )
     assert cluster.exit_status("m0") is None
     away.rename(tmp_path / "corpus")
+    assert_whole(cluster.epoch(7), corpus)
+
+
+def test_a_blank_master_takes_over_beside_a_folder_that_a_new_job_would_refuse(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    write_corpus(tmp_path / "corpus/val", 3)
+    restart(cluster, "m0", wiped=True)
+    assert_whole(cluster.epoch(7), corpus)
+
+
+def test_a_blank_master_takes_the_scheme_of_a_job_that_has_shrunk(up, corpus):
+    cluster = up(4, "--transport", "peers", "--scheme", "ring")
+    cluster.epoch(0)
+    cluster.command("members", "remove", "w2", "w3")
+    cluster.epoch(1, ["w0", "w1"])
+    leave_the_scheme_to_its_default(cluster)
+    for name in ("m0", "w2", "w3"):
+        cluster.kill(name)
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    cluster.restart("m0")
+    assert_whole(cluster.epoch(2, ["w0", "w1"]), corpus)
+
+
+def test_a_new_job_begins_if_its_corpus_is_back_by_the_time_that_its_workers_come(up, corpus, tmp_path):
+    cluster = up(3)
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    away = (tmp_path / "corpus").rename(tmp_path / "away")
+    cluster.restart("m0")
+    wait_until(lambda: "cannot begin one" in cluster.log.read_text(), "the master has missed the corpus")
+    away.rename(tmp_path / "corpus")
+    for name in cluster.workers:
+        cluster.restart(name)
+    assert_whole(cluster.epoch(0), corpus)
+
+
+def test_a_sender_makes_the_jobs_manifest_though_what_was_excluded_is_gone(up, corpus, tmp_path):
+    (excluded := tmp_path / "corpus/a.tmp").write_bytes(b"left out")
+    cluster = up(3, *NO_SPARE, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "s0", "--manifest", index(tmp_path, "--exclude", "*.tmp"))
+    undo()
+    excluded.unlink()
+    restart(cluster, "s0")
     assert_whole(cluster.epoch(7), corpus)

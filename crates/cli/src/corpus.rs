@@ -106,7 +106,7 @@ impl CorpusSpec {
     /// For a job, which refuses a corpus that has changed since it was indexed.
     pub fn index_options(&self) -> IndexOptions {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
-        IndexOptions { refresh: false, selection: self.selection.clone(), staging }
+        IndexOptions { selection: self.selection.clone(), staging, ..Default::default() }
     }
 
     /// The same flags again, for a node's command line.

@@ -118,6 +118,7 @@ pub fn run(args: Args) -> Result<()> {
             error @ (CorpusError::Changed { .. }
             | CorpusError::NoCorpus { .. }
             | CorpusError::Empty { .. }
+            | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if recorded.is_none() => {
             let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
@@ -182,6 +183,7 @@ fn lead_alone(
             Ok(master) => network.run(&mut advice.to(master, |master| guess.check(master)))?,
             Err(exit) => exit,
         };
+        guess.see_exit(&exit, |_| {})?;
         step_down(&mut network, exit)?;
     }
 }
@@ -231,6 +233,7 @@ fn lead_when_elected(
             Err(exit) => exit,
         };
         drop(lease);
+        guess.see_exit(&exit, |blank| mirror.replace(blank))?;
         step_down(&mut network, exit)?;
     }
 }

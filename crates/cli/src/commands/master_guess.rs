@@ -6,7 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_node::master::{Ledger, Master, MasterConfig};
+use anyhow::{Result, anyhow, bail};
+use reshuffle_node::{
+    Exit,
+    master::{Ledger, Master, MasterConfig, Record},
+};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_shell::ledger::FileLedger;
 
@@ -32,6 +36,19 @@ impl Guess {
             self.give_way_to(job);
             self.try_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
         }
+    }
+
+    /// After a refusal to begin a job, the record holds only what leftovers have put there, and must not vouch for
+    /// the manifest at the next start. And the corpus may have come back since this one.
+    pub fn see_exit(&mut self, exit: &Exit, forget: impl FnOnce(&Record)) -> Result<()> {
+        if !matches!(exit, Exit::Fatal(line) if Some(line) == self.config.objection_to_founding.as_ref()) {
+            return Ok(());
+        }
+        let blank = self.config.blank_record();
+        forget(&blank);
+        self.ledger.save(&blank).map_err(|line| anyhow!(line))?;
+        indexing::index(&self.corpus.location, &self.manifest_path, &self.corpus.index_options())?;
+        bail!("cannot start again: {}; restart this master", host::restart())
     }
 
     /// Starts this master again for that job. Returns if its flags, its record or the corpus say otherwise.

@@ -38,7 +38,8 @@ pub fn index(
     let Listing { files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
         Listing::of(source, selection, meter)?;
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
-    let has_begun = !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
+    let has_begun =
+        options.has_begun || !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
     if !unmatched.is_empty() && selection.rules == Rules::Current && !has_begun {
         let search = Filter::new("--exclude", &unmatched)?.into_search();
         if selection.exclude.len() > unmatched.len() {

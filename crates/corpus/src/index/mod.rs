@@ -60,7 +60,8 @@ pub fn remake(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Option<Manifest>, CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
-    let options = IndexOptions { refresh: true, selection: selection.clone(), staging: None };
+    let options =
+        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), staging: None };
     let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
     location.refuse_path_inside("manifest", manifest_path)?;
     refuse_planted(manifest_path).map_err(&failed)?;

@@ -8,6 +8,8 @@ use crate::{CorpusError, Format, Location, Rules, Selection};
 pub struct IndexOptions {
     /// Accept changes to the corpus or the selection, hashing only the files concerned.
     pub refresh: bool,
+    /// A job has begun with this selection, so a glob that matches nothing now is no typo.
+    pub has_begun: bool,
     pub selection: Selection,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
     pub staging: Option<PathBuf>,

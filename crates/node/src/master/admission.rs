@@ -88,7 +88,7 @@ impl Master {
             return Some(Order::Refused(error.to_string()));
         }
         if let RoleInfo::Worker { remembered, seal, .. } = role {
-            self.note_job_of(name, remembered.as_ref(), *seal);
+            self.note_job_of(name, remembered.as_ref().filter(|_| *term_seen > 0), *seal);
         }
         let spec = &self.record.state.spec;
         match role {
@@ -126,7 +126,6 @@ impl Master {
         let kind = match role {
             RoleInfo::Worker { disk, remembered, seal, .. } => {
                 let knows_the_job = remembered.is_some();
-                self.objection_to_founding.take_if(|_| knows_the_job && term_seen > 0);
                 let copy = remembered.as_ref().map(|state| self.examine(state, seal, &voter));
                 self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
                 self.observe_term(now, term_seen);

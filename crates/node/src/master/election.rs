@@ -324,10 +324,11 @@ impl Master {
         if self.election.phase != Phase::Waiting || !self.hears_quorum(now) {
             return;
         }
-        if let Some(line) = self.objection_to_founding.clone() {
+        if let Some(line) = self.objection_to_founding().cloned() {
             self.deposed = true;
             return out.fail(line);
         }
+        self.objection_to_founding = None;
         self.election.highest_term = self.election.highest_term.max(self.voided_term()) + 1;
         self.record.term = self.election.highest_term;
         if self.record.term > 1 {

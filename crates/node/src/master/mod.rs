@@ -118,9 +118,9 @@ pub struct Master {
     ledger: Box<dyn Ledger>,
     job: JobId,
     sealer: Sealer,
-    /// Until a worker has come that has had a master of this job.
+    /// Until its first campaign.
     objection_to_founding: Option<String>,
-    other_job: other_job::OtherJob,
+    remembered_jobs: other_job::RememberedJobs,
     /// Those that it was started with.
     given_members: Membership,
     launch: Option<OwnLaunch>,
@@ -196,7 +196,7 @@ impl Master {
             job: record.state.spec.id(),
             sealer,
             objection_to_founding,
-            other_job: Default::default(),
+            remembered_jobs: Default::default(),
             given_members: members,
             launch: own_launch,
             election: Election::new(incarnation, found_term),

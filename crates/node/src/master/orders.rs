@@ -28,7 +28,7 @@ impl Master {
     /// Without a quorum this master may be out of date, so a worker that may have forgotten another must wait.
     /// With no release either it may be a mistake on another job's address, so all wait for most of its workers.
     pub(super) fn welcome_newcomers(&mut self, now: Time, out: &mut Outbox) {
-        if self.objection_to_founding.is_some() {
+        if self.objection_to_founding().is_some() {
             return;
         }
         let (has_quorum, state) = (self.hears_quorum(now), &self.record.state);

@@ -1,45 +1,57 @@
 //! A master with a blank record has only guessed at its job: from the corpus as it is today, and from the default scheme.
-//! If most of its workers remember another, whoever runs it may start it again for that one.
+//! What most of the workers remember shows whether that job has begun, or another. One folder may be left from any job.
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_plan::{JobId, JobSpec, Membership};
 use reshuffle_wire::control::{JobState, Seal, Term};
 
 use super::Master;
 
 #[derive(Default)]
-pub(super) struct OtherJob {
+pub(super) struct RememberedJobs {
+    /// Of workers that have had a master, as of their last hello.
     by_member: BTreeMap<String, JobId>,
-    /// The last one that had a majority, and how it is known in `by_member`.
-    of_most: Option<(JobId, JobSpec)>,
+    /// The last other job that most of its members remembered.
+    other: Option<(JobSpec, Membership)>,
+}
+
+impl RememberedJobs {
+    fn most_remember(&self, job: JobId, members: &Membership) -> bool {
+        let count = members.names().iter().filter(|name| self.by_member.get(*name) == Some(&job)).count();
+        count * 2 > members.names().len()
+    }
 }
 
 impl Master {
     pub(super) fn note_job_of(&mut self, name: &str, state: Option<&JobState>, seal: Option<(Term, Seal)>) {
-        if !self.record.is_blank() || !self.given_members.names().iter().any(|it| it == name) {
+        if !self.record.is_blank() && self.objection_to_founding.is_none() {
             return;
         }
-        self.other_job.by_member.remove(name);
-        if let Some(state) =
-            state.filter(|it| it.spec.id() != self.job && self.sealer.accepts_state(it, seal))
-        {
-            let job = state.spec.id();
-            self.other_job.by_member.insert(name.into(), job);
-            if self.most_remember(job) {
-                self.other_job.of_most = Some((job, state.spec.clone()));
-            }
+        self.remembered_jobs.by_member.remove(name);
+        let Some(state) =
+            state.filter(|it| self.fits_given_members(it) && self.sealer.accepts_state(it, seal))
+        else {
+            return;
+        };
+        let (job, members, jobs) = (state.spec.id(), &state.roster.members, &mut self.remembered_jobs);
+        if members.names().iter().any(|member| member == name) {
+            jobs.by_member.insert(name.into(), job);
+        }
+        if job != self.job && jobs.most_remember(job, members) {
+            jobs.other = Some((state.spec.clone(), members.clone()));
         }
     }
 
-    fn most_remember(&self, job: JobId) -> bool {
-        let count = self.other_job.by_member.values().filter(|it| **it == job).count();
-        count * 2 > self.given_members.names().len()
+    /// Why it may not lead, unless most of its members remember the job.
+    pub(super) fn objection_to_founding(&self) -> Option<&String> {
+        let has_begun = || self.remembered_jobs.most_remember(self.job, &self.record.state.roster.members);
+        self.objection_to_founding.as_ref().filter(|_| !has_begun())
     }
 
-    /// The job that most of its members remember, if that is another, and its own has not begun.
+    /// The job that most of the workers remember, if that is another, and its own has not begun.
     pub fn job_of_most_workers(&self) -> Option<&JobSpec> {
-        let (job, spec) = self.other_job.of_most.as_ref()?;
-        (self.record.is_blank() && self.most_remember(*job)).then_some(spec)
+        let (spec, members) = self.remembered_jobs.other.as_ref()?;
+        (self.record.is_blank() && self.remembered_jobs.most_remember(spec.id(), members)).then_some(spec)
     }
 }

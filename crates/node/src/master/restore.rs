@@ -161,7 +161,7 @@ impl Master {
     }
 
     /// Whether a master that was started with these members can have been meant for that job.
-    fn fits_given_members(&self, state: &JobState) -> bool {
+    pub(super) fn fits_given_members(&self, state: &JobState) -> bool {
         let given = &self.given_members;
         state.roster.may_have_begun_with(given)
             || state.roster.members == *given
