@@ -17,7 +17,7 @@ it took an earlier job's only manifest, which a corpus that has grown cannot giv
 A master has the digest in its record, and a sender gets it with its refusal (`Order::OtherCorpus`).
 
 A master whose record is blank takes the digest, and the scheme unless one is named, from etcd or from sealed copies of most of its workers (`master_guess.rs`). It saves a blank record of that job
-and starts again in the same process, so that the election knows nothing of this. A minority has no say, or one leftover folder would choose a new job's shuffle. Nor has anyone under `reshuffle run`, whose launch decides.
+and starts again in the same process, so that the election knows nothing of this. Half or fewer have no say (`half_of_two_has_no_say`), or one leftover folder would choose a new job's shuffle. Nor has anyone under `reshuffle run`, whose launch decides.
 
 **Cost.** A manifest that was set aside stays in the cache. A sender of the wrong corpus lists it before it exits. A blank master whose workers have another corpus lists its own again and again, for at most a tenth of its time, and answers nobody meanwhile.
 

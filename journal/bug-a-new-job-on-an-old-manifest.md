@@ -13,6 +13,7 @@ leaves no such worker behind. A corpus that is missing, unusable or does not ans
 
 A second tester broke the first version of this, in which one worker was enough and the record was kept: `leftover_lifts_the_objection`, `etcd_refusal_holds_only_once`, `store_blip_is_final`,
 `standby_exits_on_a_stray_folder`, and in the fix beside it `guess_counts_first_members` and `remake_refuses_an_old_exclude`.
+A sender, or a master with a record, that has lost its manifest also takes an `--exclude` that matches nothing any more.
 
 A master that has its own record resumes that job as before, and does not list the corpus. So does one that has copied it from etcd and was stopped before its workers came.
 With `--etcd-job`, a blank master whose corpus does not give that job's manifest exits with 2, since it cannot be told from a new job under a used name (`etcd_standby_exits_on_a_stray_file`). It starts once the corpus is put back.

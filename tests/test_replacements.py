@@ -2,13 +2,14 @@
 
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
-from test_two_masters import flag, restart, set_flag, status_of
+from test_two_masters import flag, restart, set_flag, slices_within, status_of
 
 # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
 NO_SPARE = ("--spare", 0)
@@ -162,11 +163,16 @@ def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path, leftovers=
         cluster.restart(name)
 
 
-def assert_refuses_the_added_file(cluster):
-    ended = wait_until(
-        lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "m0 exits or leads"
+def exits_or_leads(cluster):
+    """The exit code of m0, or "leads"."""
+    return wait_until(
+        lambda: cluster.exit_status("m0") or (status_of(cluster, "m0").get("leads") and "leads"),
+        "m0 exits or leads",
     )
-    assert ended == 2
+
+
+def assert_refuses_the_added_file(cluster):
+    assert exits_or_leads(cluster) == 2
     assert "stray was added" in cluster.log.read_text().rpartition("error: ")[2]
 
 
@@ -201,10 +207,7 @@ def test_a_blank_master_takes_over_while_the_corpus_is_missing(up, corpus, tmp_p
     cluster.epoch(0)
     away = (tmp_path / "corpus").rename(tmp_path / "away")
     restart(cluster, "m0", wiped=True)
-    wait_until(
-        lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "m0 exits or leads"
-    )
-    assert cluster.exit_status("m0") is None
+    assert exits_or_leads(cluster) == "leads"
     away.rename(tmp_path / "corpus")
     assert_whole(cluster.epoch(7), corpus)
 
@@ -254,3 +257,48 @@ def test_a_sender_makes_the_jobs_manifest_though_what_was_excluded_is_gone(up, c
     excluded.unlink()
     restart(cluster, "s0")
     assert_whole(cluster.epoch(7), corpus)
+
+
+def lose_the_manifest_and_what_was_excluded(up, tmp_path, name, wiped):
+    (excluded := tmp_path / "corpus/a.tmp").write_bytes(b"left out")
+    cluster = up(3, *NO_SPARE, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    excluded.unlink()
+    set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+    restart(cluster, name, wiped)
+    return cluster
+
+
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_node_that_has_lost_its_manifest_goes_on_though_what_was_excluded_is_gone(
+    up, corpus, tmp_path, name
+):
+    assert_whole(lose_the_manifest_and_what_was_excluded(up, tmp_path, name, wiped=False).epoch(7), corpus)
+
+
+def test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_gone(up, corpus, tmp_path):
+    assert exits_or_leads(lose_the_manifest_and_what_was_excluded(up, tmp_path, "m0", wiped=True)) == "leads"
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_gone(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    restart(cluster, "m0", wiped=True)
+    time.sleep(5)
+    assert cluster.exit_status("m0") is None
+
+
+def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):
+    cluster = up(2, "--transport", "peers", "--scheme", "ring")
+    cluster.epoch(0)
+    leave_the_scheme_to_its_default(cluster)
+    cluster.kill("w1")
+    shutil.rmtree(cluster.nodes["w1"]["dir"])
+    restart(cluster, "m0", wiped=True)
+    cluster.restart("w1")
+    assert all(slices_within(cluster, 1, cluster.workers, 8))

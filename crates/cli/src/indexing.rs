@@ -43,6 +43,18 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
+/// For a node whose digest is checked against a job's. What an `--exclude` matched may be gone by now, but then the
+/// manifest lies apart, where it cannot vouch for a new job's typo.
+pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
+    index(&corpus.location, path, &corpus.index_options()).or_else(|error| match error {
+        CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
+            let options = IndexOptions { has_begun: true, refresh: true, ..corpus.index_options() };
+            index(&corpus.location, &path.with_added_extension("joining"), &options).or(Err(error))
+        }
+        error => Err(error),
+    })
+}
+
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
     with_progress(|progress| {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Rules};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
 use reshuffle_node::{
     Exit, Time,
     master::{Master, MasterConfig, Standby},
@@ -99,7 +99,8 @@ pub fn run(args: Args) -> Result<()> {
         {
             return Ok(manifest);
         }
-        match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
+        let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
+        match (indexing::index(&corpus.location, &manifest_path, &options), &recorded) {
             // The record does not say which release began the job.
             (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
                 Err(error.after_change_of_rules(corpus.selection.rules))

@@ -36,8 +36,7 @@ pub fn run(args: Args) -> Result<()> {
     let (corpus, path) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-    let manifest = Manifest::open(&path)
-        .or_else(|_| indexing::index(&corpus.location, &path, &corpus.index_options()))?;
+    let manifest = Manifest::open(&path).or_else(|_| indexing::index_to_join(&corpus, &path))?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
