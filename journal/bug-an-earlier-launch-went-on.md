@@ -28,7 +28,7 @@ world in which it must go on too:
 |---|---|
 | Its machines are new, or their folders were emptied, put back to an old copy, or are another job's or in use. | The first launch of a job, or a launch after that copy's. |
 | 0.1.0 began it. That noted neither its masters nor whether it had ended. | The first launch after an upgrade. |
-| Other machines have taken its machines' places, or you have removed them. They are as good as new. | A launch after the earlier one has lost its majority. |
+| Unheard by any of its machines, others have taken their places, or you have removed them. They are as good as new. | A launch after the earlier one has lost its majority. |
 | A firewall answers in the master's place that nothing listens. | A master that has ended. |
 | You gave `--replace` behind a cut, until that heals. | A launch after the others have died. |
 
@@ -41,9 +41,9 @@ over half of all, the next needs `--replace`. A launch on under half of the mach
 `test_machines_that_were_evicted_one_by_one_do_not_count_as_half` and `test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals`. What is left:
 `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`.
 
-**Later.** Three sound launches were refused. The survivors of a preemption had heard the only master leave, and noted that nowhere; the head now says before its last
-word whether anybody could go on (`test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for`). A machine that came and was lost again before the start no longer counted
-as having left its last launch, which [was right after all](bug-machines-that-had-not-left.md). And only the last 32 launches were remembered as ruled out, so a spare from before those held the next up; it is now 1,024.
-The tests of these two are in `launch/rendezvous/tests.rs`.
+**Later.** Sound launches were refused. The survivors of a preemption had heard the only master leave, and noted that nowhere; the head now says before its last
+word whether anybody could go on (`test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for`).
+And only the last 32 launches were remembered as ruled out, so a spare from before those held the next up; it is now 1,024.
+Its test is in `launch/rendezvous/tests.rs`. To count a machine that came and was lost again before the start [was a mistake](bug-machines-without-a-vote-ruled-a-launch-out.md).
 
 **Cases.** `launch/earlier_launch_goes_on`.

@@ -315,8 +315,8 @@ def cut_off(network, hosts, others, verb="add"):
         network.sh(host, "; ".join(f"ip route {verb} blackhole {network.address(it)}" for it in others))
 
 
-def evicting_launch(network, corpus, hosts, kind):
-    flags = ["--evict-after", "5s"]
+def evicting_launch(network, corpus, hosts, kind, evict_after="5s"):
+    flags = ["--evict-after", evict_after]
     if kind == "elastic":
         machines = [network.start(it, "--machines", f"2:{len(hosts)}", "--head", "a", *flags) for it in hosts]
     else:
@@ -357,32 +357,38 @@ def test_machines_that_were_evicted_one_by_one_do_not_count_as_half(network, cor
     assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
-@pytest.mark.parametrize("has_caught_up", [False, True])
-def test_a_replacement_counts_towards_half_only_once_it_has_caught_up(network, corpus, has_caught_up):
-    flags = ["--masters", 2, "--senders", 2, "--launch-timeout", "10m"]
-    a, b, c = network.launch("abc", *flags)
-    train([a, b, c], 0, corpus)
-    if has_caught_up:
-        c.cut_power()
-    else:
-        cut_off(network, "ad", "bc")
-        cut_off(network, "bc", "ad")
-    d = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
-    d.await_line("this machine is w2")
-    if has_caught_up:
-        train([a, b, d], 1, corpus)
-        note = d.dir / "run-0/launch.json"
-        wait_until(lambda: not json.loads(note.read_text())["is_stand_in"], "it has noted that")
-        network.lose(b)
-    for machine in (a, d):
-        machine.signal_all(signal.SIGSTOP)
-    for machine in (a, d):
+def test_a_replacement_that_never_had_the_vote_does_not_count_as_half(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "fixed")
+    cut_off(network, "ad", "bc")
+    cut_off(network, "bc", "ad")
+    head, flags = left.pop("a"), ["--masters", 2, "--senders", 2, "--evict-after", "5s"]
+    replacement = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
+    replacement.await_line("this machine is w2")
+    for machine in head, replacement:
         machine.cut_power()
-    later = network.launch("ad")
-    if has_caught_up:
-        train(later, 2, corpus)
+    later = network.launch("ad", "--launch-timeout", "15s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
+    train(list(left.values()), 1, corpus)
+
+
+@pytest.mark.parametrize("moved", ["the replaced", "its replacement"])
+def test_of_two_machines_that_had_one_name_the_later_counts_as_half(network, corpus, moved):
+    first = evicting_launch(network, corpus, "abc", "fixed", evict_after="10m")
+    first["c"].cut_power()
+    flags = ["--masters", 2, "--senders", 2, "--evict-after", "10m"]
+    first["d"] = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
+    train([first[host] for host in "abd"], 1, corpus)
+    note = first["d"].dir / "run-0/launch.json"
+    wait_until(lambda: json.loads(note.read_text()).get("voted_after") != 0, "it has noted its vote")
+    hosts = "ac" if moved == "the replaced" else "ad"
+    for host in hosts:
+        first[host].cut_power()
+    cut_off(network, hosts, "b")
+    if moved == "the replaced":
+        later = network.launch(hosts, "--launch-timeout", "15s", command=["true"])
+        assert_refused_by_all(later, "an earlier launch of this job to end")
     else:
-        later[0].await_line("may go on behind a cut")
+        train(network.launch(hosts), 2, corpus)
 
 
 @pytest.mark.parametrize("proof", ["half are here", "it had ended", "its master is gone", "it was followed"])
@@ -413,10 +419,10 @@ def test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for(networ
 
 
 @pytest.mark.parametrize(
-    "form", ["new machines", "emptied folders", "a cut that rejects", "--replace", "0.1.0"]
+    "form", ["new machines", "emptied folders", "a cut that rejects", "--replace", "0.1.0", "places taken"]
 )
 def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it(network, corpus, form):
-    left = evicting_launch(network, corpus, "abc", "elastic")
+    left = evicting_launch(network, corpus, "abcd" if form == "places taken" else "abc", "elastic")
     (moved := left.pop("c")).cut_power()
     if form == "emptied folders":
         shutil.rmtree(moved.dir)
@@ -429,6 +435,12 @@ def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_
         network.sh("c", "ip addr add 10.9.0.1/32 dev lo")
     elif form == "--replace":
         cut_off(network, "c", left)
+    elif form == "places taken":
+        left.pop("d").cut_power()
+        cut_off(network, "cd", left)
+        left |= {
+            it: network.start(it, "--machines", "2:4", "--head", "a", "--evict-after", "5s") for it in "ef"
+        }
     flags = ["--replace"] * (form == "--replace")
     train(network.launch("de" if form == "new machines" else "cd", *flags), 1, corpus)
     for machine in left.values():

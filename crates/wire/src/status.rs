@@ -78,9 +78,9 @@ pub struct LaunchReport {
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,
-    /// The worker has caught up, so whichever process had its name before has lost its vote.
+    /// The worker is heard and has caught up, so no earlier process of its name has a vote.
     #[serde(default)]
-    pub has_worker_caught_up: bool,
+    pub has_vote: bool,
     /// The members, present or first, whose machines' `run` has not asked for a while.
     #[serde(default)]
     pub silent: Vec<String>,

@@ -319,7 +319,8 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         may_go_on: false,
         has_etcd: false,
         follows: Vec::new(),
-        is_stand_in: false,
+        handovers: Vec::new(),
+        voted_after: 0,
     });
     Some(LastLaunch { origin, ..last })
 }

@@ -124,10 +124,12 @@ impl Launch {
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, follows, is_stand_in, .. } = start.clone();
+        let Start { launch: id, job, worker, members, masters, follows, handovers, .. } = start.clone();
         let (rank, origin, evicts) = (self.place.rank, Some(self.request().origin), self.evicts());
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
         let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
+        let before = self.folder.last_launch().filter(|last| last.id == id && last.worker == worker);
+        let voted_after = before.map_or(0, |last| last.voted_after);
         LastLaunch {
             id,
             job,
@@ -140,7 +142,8 @@ impl Launch {
             may_go_on,
             has_etcd,
             follows,
-            is_stand_in,
+            handovers,
+            voted_after,
         }
     }
 

@@ -1,7 +1,8 @@
 //! The time for which this machine's nodes run: with the command, and then for the other machines' sake.
 
 use std::{
-    env,
+    cmp::max_by_key,
+    env, io,
     path::Path,
     sync::atomic::Ordering,
     time::{Duration, Instant},
@@ -53,6 +54,8 @@ pub struct Session<'a> {
     others_ran_at: Time,
     have_all_ended: bool,
     has_told_of_end: bool,
+    /// A master has given this machine's worker the vote.
+    has_voted: bool,
     /// The latest from a master that led. The others' machines may have left by the time of the report.
     status: Option<Status>,
 }
@@ -89,6 +92,7 @@ impl<'a> Session<'a> {
             others_ran_at: Time::ZERO,
             have_all_ended: false,
             has_told_of_end: false,
+            has_voted: false,
             status: None,
         })
     }
@@ -175,7 +179,6 @@ impl<'a> Session<'a> {
     fn tend(&mut self) -> Result<()> {
         match self.attendee.next() {
             Some(FromHead::Abort(line)) => bail!(line),
-            Some(FromHead::Roll(roll)) => self.situation.roll = roll,
             None if self.start.needs_the_head => {
                 ensure!(!self.attendee.is_head_gone(), "the master's machine has left the launch");
                 let is_lost = self.attendee.silence() >= self.launch.args.launch_timeout;
@@ -183,7 +186,9 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
-        // A disk that refuses this is the nodes' to report.
+        self.situation.roll.clone_from(self.attendee.roll());
+        // A disk that refuses these is the nodes' to report.
+        _ = self.record_handovers();
         _ = self.launch.folder.restore_marks(&self.record);
         self.nodes.keep_running()?;
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
@@ -193,15 +198,22 @@ impl<'a> Session<'a> {
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
+    /// Keeps in the folder what a later launch needs to know whose vote this machine takes with it.
+    fn record_handovers(&mut self) -> io::Result<()> {
+        let handovers = max_by_key(&self.situation.roll.handovers, &self.record.handovers, |it| it.len());
+        let voted_after = if self.has_voted { self.start.handovers.len() } else { self.record.voted_after };
+        if (handovers.len(), voted_after) != (self.record.handovers.len(), self.record.voted_after) {
+            let record = LastLaunch { handovers: handovers.clone(), voted_after, ..self.record.clone() };
+            self.launch.folder.record(&record)?;
+            self.record = record;
+        }
+        Ok(())
+    }
+
     fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
-        if self.record.is_stand_in && reports.iter().any(|report| report.has_worker_caught_up) {
-            let record = LastLaunch { is_stand_in: false, ..self.record.clone() };
-            if self.launch.folder.record(&record).is_ok() {
-                self.record = record;
-            }
-        }
+        self.has_voted |= reports.iter().any(|report| report.has_vote);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
         let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);

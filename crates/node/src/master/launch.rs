@@ -84,8 +84,8 @@ impl Master {
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
         let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
-        let has_worker_caught_up = slot.is_some_and(|slot| slot.is_live(now) && slot.votes.is_caught_up());
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
+        let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
         if let Some(own) = self.launch.as_mut().filter(|own| own.id == theirs) {
             silent = own.silent_runs(now, &worker, &roster.members);
             own.ended.remove(&worker);
@@ -106,7 +106,7 @@ impl Master {
             awaited,
             misses_worker,
             is_worker_silent,
-            has_worker_caught_up,
+            has_vote,
             silent,
             last_at_work,
             ended: ended.into_iter().collect(),

@@ -140,17 +140,19 @@ impl Place {
             ..Hints::default()
         };
         let own = Hints { machines, rank: machine_rank, head, torch_port: None };
-        let named = own.or(accelerate.hints()?).or(torchrun.hints()?).or(usual);
-        let step = slurm::hints(environment)?;
-        // A launch that names its head, and has more machines than this step, takes the rest from other jobs.
-        let exceeds_step =
-            named.machines.is_some_and(|all| step.machines.is_none_or(|own| own.max < all.max));
-        let slurm_job = if named.head.is_some() && exceeds_step { None } else { slurm::job(environment)? };
+        let launchers = accelerate.hints()?.or(torchrun.hints()?).or(usual);
+        // Launchers that each stay on their machine may each have a port, if the machines meet on one of ours.
+        let is_port_shared = port.is_none() || launchers.machines != Some(MachineCount::ONE);
+        let (named, step) = (own.or(launchers), slurm::hints(environment)?);
+        // A launch is over several of Slurm's jobs only if it names its head, and has more machines than this step.
+        let is_over_jobs = named.head.is_some()
+            && named.machines.zip(step.machines).is_some_and(|(launch, step)| launch.max > step.max);
+        let slurm_job = if is_over_jobs { None } else { slurm::job(environment)? };
         let hints = named.or(step).or(one_process_each);
         let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
         let torch_port = hints.torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
         let marks = [
-            (port.is_none() || hints.torch_port.is_some()).then(|| format!("torchrun's port {torch_port}")),
+            is_port_shared.then(|| format!("torchrun's port {torch_port}")),
             torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
             slurm_job.map(|id| format!("Slurm's job {id}")),
         ];

@@ -78,19 +78,42 @@ fn the_ports_that_follow_from_torchruns_are_never_that_one() {
     }
 }
 
-#[test]
-fn jobs_differ_only_in_what_both_launchers_say() {
+/// Whether machines with these variables are of different jobs, if both are given these flags.
+fn differ(flags: &PlaceFlags, ours: &str, theirs: &str) -> bool {
     let marks = |variables: &str| {
         let environment = |name: &str| {
             let mut pairs = variables.split(' ').filter_map(|pair| pair.split_once('='));
             pairs.find(|(set, _)| *set == name).map(|(_, value)| value.into())
         };
-        Place::find(&PlaceFlags::default(), &["t".into()], &environment).unwrap().marks
+        Place::find(flags, &["t".into()], &environment).unwrap().marks
     };
-    let step = marks(&format!("{SLURM} SLURM_JOB_ID=1"));
-    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2"))).is_some());
-    assert!(step.difference(&marks(&format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07"))).is_some());
-    let part_of_a_larger_launch = format!("{SLURM} SLURM_JOB_ID=2 MASTER_ADDR=r2gpu07 NNODES=12");
-    assert!(step.difference(&marks(&part_of_a_larger_launch)).is_none());
-    assert!(step.difference(&marks("NNODES=9 MASTER_PORT=29500")).is_none());
+    marks(ours).difference(&marks(theirs)).is_some()
+}
+
+#[test]
+fn slurms_jobs_differ_unless_a_launch_takes_several() {
+    let (flags, first) = (PlaceFlags::default(), format!("{SLURM} SLURM_JOB_ID=1"));
+    for (variables, expected) in [
+        ("", true),
+        ("MASTER_ADDR=r2gpu07", true),
+        ("PET_RDZV_ENDPOINT=r2gpu07 NNODES=2:9", true),
+        ("NNODES=10", true),
+        ("MASTER_ADDR=r2gpu07 NNODES=10", false),
+        ("MASTER_ADDR=r2gpu07 NNODES=2:10", false),
+    ] {
+        assert_eq!(
+            differ(&flags, &first, &format!("{SLURM} SLURM_JOB_ID=2 {variables}")),
+            expected,
+            "{variables}"
+        );
+    }
+    assert!(!differ(&flags, &first, "NNODES=9 MASTER_PORT=29500"));
+}
+
+#[test]
+fn torchruns_ports_tell_jobs_apart_at_a_port_of_ours_unless_each_machine_has_its_own_torchrun() {
+    let flags = PlaceFlags { port: Some(7600), machines: "2".parse().ok(), ..PlaceFlags::default() };
+    assert!(differ(&flags, "MASTER_PORT=29501", "MASTER_PORT=29502"));
+    assert!(differ(&flags, "NNODES=2 MASTER_PORT=29501", "NNODES=2"));
+    assert!(!differ(&flags, "PET_NNODES=1 MASTER_PORT=29501", "PET_NNODES=1 MASTER_PORT=29502"));
 }

@@ -118,22 +118,27 @@ pub fn launch_id(machines: &[&Arrival], job: JobId, clock: LaunchId) -> LaunchId
 ///
 /// Each release takes more than half of the members of the one before. So a launch is ruled out if half of those are
 /// here, and half of those whom the next release would be for, by the latest record that any of them has.
+///
+/// A member is here only if the folder that has its vote is, and stays: the new launch takes effect with all of
+/// `machines` or not at all. One that has merely called may go back.
 pub fn launches_in_doubt(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
     let mut launches = BTreeMap::<_, Vec<_>>::new();
     for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last.as_ref()?))) {
-        launches.entry(last.id).or_default().push((last, machine.standing.as_ref()));
+        launches.entry(last.id).or_default().push((last, *machine));
     }
     let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
     launches.retain(|id, here| {
-        let names: BTreeSet<_> =
-            here.iter().filter(|(last, _)| !last.is_stand_in).map(|(last, _)| &last.worker).collect();
+        let handovers = here.iter().map(|(last, _)| &last.handovers[..]).max_by_key(|it| it.len());
+        let voters = here.iter().filter(|(_, machine)| machine.has_its_vote(handovers.unwrap_or_default()));
+        let names: BTreeSet<_> = voters.map(|(last, _)| &last.worker).collect();
         let is_half_here = |voters: &Membership| {
             voters.names().iter().filter(|name| names.contains(name)).count() * 2 >= voters.names().len()
         };
-        let lacks_a_majority = match here.iter().filter_map(|it| it.1).max_by_key(|it| it.progress) {
-            Some(latest) => latest.electorates.iter().all(is_half_here),
-            None => is_half_here(&here[0].0.members),
-        };
+        let lacks_a_majority =
+            match here.iter().filter_map(|it| it.1.standing.as_ref()).max_by_key(|it| it.progress) {
+                Some(latest) => latest.electorates.iter().all(is_half_here),
+                None => is_half_here(&here[0].0.members),
+            };
         here.iter().all(|(last, _)| last.may_go_on) && !followed.contains(id) && !lacks_a_majority
     });
     launches.into_keys().collect()
@@ -170,5 +175,15 @@ pub fn name_candidates(members: Option<&Membership>) -> impl Iterator<Item = Str
 impl Arrival {
     pub fn last_launch_of(&self, job: JobId) -> Option<&LastLaunch> {
         self.last.as_ref().filter(|last| last.job.id == job)
+    }
+
+    /// Whether no other folder can have the vote of its worker in its last launch, after these handovers. Until a
+    /// successor has been given that, the machine whose place it took may be voting behind a cut.
+    pub fn has_its_vote(&self, handovers: &[String]) -> bool {
+        self.last.as_ref().is_some_and(|last| {
+            // A master speaks of a name. Only the worker's own record shows that it was the one to bear it.
+            let voted_after = if self.standing.is_some() { last.voted_after } else { 0 };
+            !handovers.iter().skip(voted_after).any(|name| *name == last.worker)
+        })
     }
 }

@@ -21,7 +21,7 @@ use reshuffle_wire::{
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK,
     awake::AwakeClock,
-    protocol::{Arrival, FromHead, Stage, ToHead},
+    protocol::{Arrival, FromHead, Roll, Stage, ToHead},
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -39,6 +39,7 @@ pub struct Attendee {
     /// By that clock.
     heard_at: Time,
     looked_at: Time,
+    roll: Roll,
     is_dismissed: bool,
     ends_everywhere: bool,
     is_to_start_over: bool,
@@ -74,6 +75,7 @@ impl Attendee {
             clock: AwakeClock::default(),
             heard_at: Time::ZERO,
             looked_at: Time::ZERO,
+            roll: Roll::default(),
             is_dismissed: false,
             ends_everywhere: false,
             is_to_start_over: false,
@@ -102,9 +104,17 @@ impl Attendee {
             self.is_to_start_over = true;
             news = FromHead::Abort("a machine was lost as the launch began".into());
         }
+        if let FromHead::Roll(roll) = &news {
+            self.roll.clone_from(roll);
+        }
         self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
         self.ends_everywhere |= news == FromHead::EndsEverywhere;
         Some(news)
+    }
+
+    /// The latest. The head sends each only once, and perhaps before the nodes have started.
+    pub fn roll(&self) -> &Roll {
+        &self.roll
     }
 
     /// Whether the head has said its last word.

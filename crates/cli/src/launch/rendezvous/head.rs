@@ -148,7 +148,6 @@ impl Head {
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        // Only those that are here count. One that has come and gone may be back in its last launch.
         let in_doubt = assignment::launches_in_doubt(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
             let is_last_launch_in_doubt =
@@ -266,11 +265,11 @@ fn participants(
             needs_the_head,
             head,
             follows,
+            handovers: Vec::new(),
             worker,
             address,
             roles,
             succeeds_another: false,
-            is_stand_in: false,
         };
         Participant::new(now, arrival, start)
     });

@@ -31,7 +31,7 @@ pub enum FromHead {
     /// [`Stage::Ready`].
     Prepare(Preparation),
     Start(Box<Start>),
-    /// To the machines that have a master, which act as the operator.
+    /// In full only to the machines that have a master, which act as the operator.
     Roll(Roll),
     /// Nobody needs this machine any more.
     Over,
@@ -195,9 +195,12 @@ pub struct LastLaunch {
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
     pub follows: Vec<LaunchId>,
-    /// It has taken another machine's name, and its worker has yet to catch up. The other may still have the vote.
+    /// [`Roll::handovers`], as far as this machine has heard.
     #[serde(default)]
-    pub is_stand_in: bool,
+    pub handovers: Vec<String>,
+    /// How many of those there had been when this folder's worker was given the vote. Zero until it has been.
+    #[serde(default)]
+    pub voted_after: usize,
 }
 
 impl LastLaunch {
@@ -249,6 +252,9 @@ pub struct Start {
     /// See [`LastLaunch::follows`].
     #[serde(default)]
     pub follows: Vec<LaunchId>,
+    /// See [`Roll::handovers`].
+    #[serde(default)]
+    pub handovers: Vec<String>,
     /// These are the machine's own.
     pub worker: String,
     pub address: IpAddr,
@@ -256,9 +262,6 @@ pub struct Start {
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
-    /// See [`LastLaunch::is_stand_in`].
-    #[serde(default)]
-    pub is_stand_in: bool,
 }
 
 /// What has become of the machines since the start, by their workers' names.
@@ -271,6 +274,9 @@ pub struct Roll {
     /// The head does not hear their `run`, and so would not hear that their commands have ended.
     #[serde(default)]
     pub silent: Vec<String>,
+    /// The names that the head has given to another folder than had them, in that order.
+    #[serde(default)]
+    pub handovers: Vec<String>,
 }
 
 macro_rules! versioned_message {

@@ -8,7 +8,7 @@ use reshuffle_wire::control::LaunchId;
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, LastLaunch, NodeKind, Roles, Roll, Stage, Start},
+    protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
 };
 use crate::launch::place::MachineCount;
 
@@ -33,8 +33,10 @@ pub struct Running {
     machines: BTreeMap<u64, Participant>,
     /// The kinds of node that the launch began with.
     needed: Vec<NodeKind>,
-    /// A machine that had a master has been replaced without a word from it, so that master may still run.
-    has_lost_a_master: bool,
+    /// See [`Roll::handovers`].
+    handovers: Vec<String>,
+    /// A machine that has a master has lost its place, and may be going on behind a cut.
+    has_stray_master: bool,
 }
 
 pub struct Participant {
@@ -83,7 +85,7 @@ impl Running {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        Self { own, count, patience, machines, needed, has_lost_a_master: false }
+        Self { own, count, patience, machines, needed, handovers: Vec::new(), has_stray_master: false }
     }
 
     pub fn id(&self) -> LaunchId {
@@ -105,7 +107,7 @@ impl Running {
         if let Some(last_word) = self.last_word(now) {
             // Machines that do not hear this could go on only under a master of their own.
             let is_over_everywhere = self.head().start.needs_the_head
-                || !self.has_lost_a_master
+                || !self.has_stray_master
                     && self.machines.values().all(|machine| machine.stage != Stage::Running);
             let words = is_over_everywhere.then_some(FromHead::EndsEverywhere).into_iter().chain([last_word]);
             let links = self.machines.values().filter_map(|machine| machine.link);
@@ -113,6 +115,7 @@ impl Running {
         }
         for (link, caller) in newcomers {
             if caller.has_started() {
+                answers.extend(self.news_of_handovers(caller).map(|news| (link, news)));
                 answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
             } else if let Err(awaited) = self.take_in(now, caller) {
                 answers.push((link, FromHead::Wait(awaited.into())));
@@ -158,8 +161,16 @@ impl Running {
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
             Stage::Failed if !serves_others => Some(FromHead::Over),
-            _ => machine.start.roles.has(NodeKind::Master).then(|| FromHead::Roll(self.roll(now))),
+            _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
+            _ => self.news_of_handovers(caller),
         }
+    }
+
+    /// Every machine keeps them, since any may be the one that a later launch has to go by.
+    fn news_of_handovers(&self, caller: &Caller) -> Option<FromHead> {
+        let told = if let Some(FromHead::Roll(roll)) = &caller.told { roll.handovers.len() } else { 0 };
+        (told < self.handovers.len())
+            .then(|| FromHead::Roll(Roll { handovers: self.handovers.clone(), ..Roll::default() }))
     }
 
     /// Whether its command is over, and the launcher will not go on without it or start it again.
@@ -179,6 +190,7 @@ impl Running {
                 .map(|machine| machine.start.worker.clone())
                 .collect(),
             silent: silent.map(|machine| machine.start.worker.clone()).collect(),
+            handovers: self.handovers.clone(),
         }
     }
 
@@ -242,19 +254,14 @@ impl Running {
             absent().find(|machine| machine.rank == arrival.rank && (is_full || machine.is_gone(now)))
         });
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
-        let is_back = |machine: &Participant| {
-            let had_the_vote = |last: &LastLaunch| {
-                (last.id, &last.worker) == (machine.start.launch, &machine.start.worker) && !last.is_stand_in
-            };
-            machine.host == arrival.host && last.is_some_and(had_the_vote)
-        };
-        let replaced = predecessor.filter(|machine| !is_back(machine));
-        let is_stand_in = replaced.is_some();
-        self.has_lost_a_master |=
-            replaced.is_some_and(|it| it.stage == Stage::Running && it.start.roles.has(NodeKind::Master));
-        let worker = match predecessor.map(|machine| (machine.incarnation, machine.start.clone())) {
-            Some((incarnation, Start { worker, roles, .. })) => {
-                self.machines.remove(&incarnation);
+        let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
+            Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
+                let is_same_folder = last.is_some_and(|last| last.id == self.id() && last.worker == worker)
+                    && arrival.has_its_vote(&self.handovers);
+                if !is_same_folder {
+                    self.handovers.push(worker.clone());
+                    self.has_stray_master |= stage == Stage::Running && roles.has(NodeKind::Master);
+                }
                 // Its other nodes are not started again, so the launch may end here.
                 if !roles.is_empty() && self.last_word(now).is_some() {
                     return Err(NEXT_LAUNCH);
@@ -274,7 +281,7 @@ impl Running {
             address: arrival.address,
             roles: Roles::default(),
             succeeds_another,
-            is_stand_in,
+            handovers: self.handovers.clone(),
             ..self.head().start.clone()
         };
         // A head that began alone could only guess its own address.

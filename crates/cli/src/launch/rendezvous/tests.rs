@@ -48,9 +48,13 @@ struct Meeting {
 
 impl Meeting {
     fn new(machines: &'static str) -> Self {
+        Self::headed_by(machines, &arrival(0, machines))
+    }
+
+    fn headed_by(machines: &'static str, own: &Arrival) -> Self {
         let patience =
             Patience { after_success: Duration::from_secs(600), for_a_node: Duration::from_secs(900) };
-        let head = Head::new(&arrival(0, machines), LAST_CALL, patience);
+        let head = Head::new(own, LAST_CALL, patience);
         Self { machines, head, out: Outbox::default(), now: Time::from_secs(1) }
     }
 
@@ -79,7 +83,11 @@ impl Meeting {
     }
 
     fn last_word_to(&self, machine: u64) -> Option<FromHead> {
-        self.out.actions.iter().rev().find_map(|action| match action {
+        self.words_to(machine).last()
+    }
+
+    fn words_to(&self, machine: u64) -> impl Iterator<Item = FromHead> {
+        self.out.actions.iter().filter_map(move |action| match action {
             Action::Send { link, head, .. } if link.0 == machine => {
                 let word = message::decode(&head[LENGTH_BYTES..]).unwrap();
                 (!matches!(word, FromHead::Alive | FromHead::Roll(_))).then_some(word)
@@ -162,7 +170,8 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         may_go_on: true,
         has_etcd: false,
         follows,
-        is_stand_in: false,
+        handovers: Vec::new(),
+        voted_after: 0,
     };
     Arrival { last: Some(last), ..arrival(number, "2:4") }
 }
@@ -179,40 +188,40 @@ fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
 
 #[test]
 fn a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch() {
-    for has_come in [false, true] {
+    for heard in [&[0, 1][..], &[0, 1, 2]] {
         let mut meeting = Meeting::new("2:4");
         meeting.arrive(0);
-        for machine in 1..=1 + u64::from(has_come) {
+        for machine in 1..=2 {
             meeting.say(machine, &ToHead::Arrive(after(machine, 1, Vec::new()).into(), None));
         }
-        meeting.pass(LAST_CALL.as_secs() + 1, &[0, 1], &Stage::Waiting);
+        meeting.pass(LAST_CALL.as_secs() + 1, heard, &Stage::Waiting);
         let Some(FromHead::Prepare(preparation)) = meeting.last_word_to(1) else { panic!("it still waits") };
-        assert_eq!((preparation.machines, preparation.is_last_launch_in_doubt), (2, true));
+        assert_eq!(
+            (preparation.machines, preparation.is_last_launch_in_doubt),
+            (heard.len(), heard.len() == 2)
+        );
     }
 }
 
 #[test]
-fn a_launch_is_not_over_everywhere_if_a_masters_machine_was_replaced_in_silence() {
-    let mut meeting = Meeting::new("2");
-    let with_two_masters = |number| {
-        let mut arrival = arrival(number, "2");
-        arrival.settings.masters = 2;
-        arrival
-    };
-    let patience = Patience { after_success: Duration::MAX / 4, for_a_node: Duration::MAX / 4 };
-    meeting.head = Head::new(&with_two_masters(0), LAST_CALL, patience);
-    for machine in [0, 1] {
-        meeting.say(machine, &ToHead::Arrive(with_two_masters(machine).into(), None));
+fn a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run() {
+    for is_same_folder in [false, true] {
+        let with_standby = |mut machine: Arrival| {
+            (machine.settings.masters, machine.settings.machines) = (2, "2".parse().unwrap());
+            machine
+        };
+        let mut meeting = Meeting::headed_by("2", &with_standby(arrival(0, "2")));
+        for machine in 0..2 {
+            meeting.say(machine, &ToHead::Arrive(with_standby(arrival(machine, "2")).into(), None));
+        }
+        meeting.pass(2, &[0, 1], &prepared(1));
+        let launch = meeting.start_of(1).unwrap().launch;
+        meeting.pass(10, &[0], &Stage::Running);
+        let last = after(1, launch, Vec::new()).last.filter(|_| is_same_folder);
+        meeting.say(2, &ToHead::Arrive(with_standby(Arrival { last, ..arrival(2, "2") }).into(), None));
+        meeting.pass(2, &[0, 2], &Stage::Running);
+        assert_eq!(meeting.start_of(2).unwrap().worker, "w1");
+        meeting.pass(1, &[0, 2], &Stage::Failed);
+        assert_eq!(meeting.words_to(0).any(|word| word == FromHead::EndsEverywhere), is_same_folder);
     }
-    meeting.pass(2, &[0, 1], &prepared(1));
-    meeting.say(2, &ToHead::Arrive(with_two_masters(2).into(), None));
-    meeting.pass(10, &[0, 2], &Stage::Running);
-    assert!(meeting.start_of(2).unwrap().is_stand_in);
-
-    meeting.out.actions.clear();
-    meeting.pass(1, &[0, 2], &Stage::Failed);
-    assert_eq!(meeting.last_word_to(0), Some(FromHead::Over));
-    let ends_everywhere = message::encode(&FromHead::EndsEverywhere);
-    let says_so = |action: &Action| matches!(action, Action::Send { head, .. } if *head == ends_everywhere);
-    assert!(!meeting.out.actions.iter().any(says_so));
 }
