@@ -468,6 +468,17 @@ def test_a_parent_that_ignores_its_childrens_ends_does_not_hide_the_commands(sit
     assert machine.exit_code() == 7
 
 
+def test_the_exit_code_is_the_commands_however_long_the_exit_takes(site, corpus, tmp_path):
+    """The master stays up, and so `run` has threads that begin TLS to the last."""
+    subprocess.run(["reshuffle", "credentials", tmp_path / "credentials"], check=True)
+    place = {"NNODES": 2, "RESHUFFLE_CREDENTIALS": "credentials"}
+    slowly = ["strace", "-o", "/dev/null", "-e", "exit_group", "-e", "inject=exit_group:delay_enter=2000000"]
+    site.start("a", NODE_RANK=0, **place)
+    assert (
+        site.start("b", command=["sh", "-c", "exit 3"], prefix=slowly, NODE_RANK=1, **place).exit_code() == 3
+    )
+
+
 def test_a_containers_first_process_obeys_a_signal_while_it_waits_for_the_others(site):
     container = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
     machine = site.start("a", prefix=container, NNODES=2, NODE_RANK=0)

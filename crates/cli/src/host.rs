@@ -152,3 +152,11 @@ pub fn restart() -> io::Error {
     let mut args = env::args_os();
     Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
 }
+
+/// Ends the process without running the libraries' destructors. Other threads may still be at work, and one that begins
+/// TLS after aws-lc's destructor aborts the process.
+pub fn exit(code: u8) -> ! {
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    // SAFETY: it has no preconditions.
+    unsafe { libc::_exit(code.into()) }
+}

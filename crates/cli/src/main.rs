@@ -20,7 +20,7 @@ mod security;
 mod settings;
 mod units;
 
-use std::{ffi::OsString, process::ExitCode};
+use std::ffi::OsString;
 
 use clap::{
     CommandFactory, Parser, Subcommand,
@@ -30,6 +30,8 @@ use commands::{credentials, demo, index, master, members, plan, relay, sender, s
 
 /// The exit code for bad input, which restarting would not cure.
 const REFUSED: u8 = 2;
+/// The exit code for a change of membership that may last or not.
+const UNCONFIRMED: u8 = 1;
 
 /// Hands every training worker a fresh, random, disjoint slice of a dataset each epoch, while sending
 /// about a sixth of the bytes.
@@ -82,7 +84,11 @@ enum Command {
     Keeper(launch::keeper::Args),
 }
 
-fn main() -> ExitCode {
+fn main() {
+    host::exit(exit_code())
+}
+
+fn exit_code() -> u8 {
     host::hear_of_children();
     let outcome = parse().and_then(|cli| {
         logging::start(cli.logs);
@@ -97,10 +103,10 @@ fn main() -> ExitCode {
         .downcast_ref::<std::io::Error>()
         .is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
     {
-        return ExitCode::SUCCESS;
+        return 0;
     }
     logging::fatal(&format!("{error:#}"));
-    if error.is::<run_argument::Unconfirmed>() { ExitCode::FAILURE } else { ExitCode::from(REFUSED) }
+    if error.is::<run_argument::Unconfirmed>() { UNCONFIRMED } else { REFUSED }
 }
 
 fn parse() -> anyhow::Result<Cli> {
@@ -122,10 +128,10 @@ fn is_stray_word_of_run(argv: &[OsString], error: &clap::Error) -> bool {
     argv.get(1).is_some_and(|verb| verb == "run") && error.kind() == ErrorKind::UnknownArgument && is_plain
 }
 
-fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
+fn dispatch(command: Command) -> anyhow::Result<u8> {
     let outcome = match command {
-        Command::Run(args) => return commands::run::run(*args).map(ExitCode::from),
-        Command::Keeper(args) => return launch::keeper::run(args).map(ExitCode::from),
+        Command::Run(args) => return commands::run::run(*args),
+        Command::Keeper(args) => return launch::keeper::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
         Command::Status(args) => status::run(args),
@@ -142,7 +148,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Relay(args) => relay::run(args),
         Command::Worker(args) => worker::run(args),
     };
-    outcome.map(|()| ExitCode::SUCCESS)
+    outcome.map(|()| 0)
 }
 
 /// Turns clap's error into one line, like any other. Help is printed whole, and ends the program.

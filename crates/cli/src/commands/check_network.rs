@@ -1,6 +1,5 @@
 use std::{
     io::{Write, stdout},
-    process::exit,
     time::Duration,
 };
 
@@ -19,7 +18,7 @@ use crate::{
     units,
 };
 
-const PROBLEMS_FOUND: i32 = 1;
+const PROBLEMS_FOUND: u8 = 1;
 const ON_SENDER: &str = "On the sender's machine";
 const ON_WORKER: &str = "On each worker's machine";
 
@@ -80,7 +79,7 @@ pub fn run(mut args: Args) -> Result<()> {
         None => as_sender(args)?,
     };
     if problems > 0 {
-        exit(PROBLEMS_FOUND);
+        crate::host::exit(PROBLEMS_FOUND);
     }
     Ok(())
 }
