@@ -194,6 +194,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
+- [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)
@@ -220,6 +221,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 
 ### A worker and its disk

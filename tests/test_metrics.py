@@ -67,6 +67,19 @@ def prometheus(tmp_path):
         server.wait()
 
 
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_a_healthy_job_lacks_no_role(up, transport):
+    cluster = up(2, "--transport", transport)
+    cluster.epoch(0)
+
+    def live_nodes():
+        page = get(cluster.nodes["m0"]["metrics"], "/metrics")[1]
+        return dict(re.findall(r'^reshuffle_live_nodes{role="(\w+)"} (\d+)', page, re.MULTILINE))
+
+    wait_until(lambda: live_nodes().get("worker") == "2", "the master shows its workers")
+    assert ("relay" in live_nodes()) == (transport == "relay")
+
+
 def test_prometheus_scrapes_a_running_job_and_alerts_on_a_lost_worker(up, prometheus):
     cluster = up(3)
     targets = [restart_with_metrics(cluster, name) for name in ("r0", "s0", "w0")]

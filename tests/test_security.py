@@ -115,6 +115,29 @@ def test_a_job_with_credentials_outlives_restarts_and_writes_its_key_nowhere(up,
     assert not [path for path in written for key in keys if key in path.read_bytes()]
 
 
+def test_up_says_why_a_job_cannot_start(up, ours, theirs, tmp_path):
+    with up(2, "--credentials", ours) as first:
+        first.epoch(0)
+    shutil.rmtree(first.run / "masters")
+    argv = [
+        "reshuffle",
+        "up",
+        "--corpus",
+        "corpus",
+        "--dir",
+        first.run,
+        "--workers",
+        "2",
+        "--credentials",
+        theirs,
+    ]
+    with first.log.open("w") as log, subprocess.Popen(argv, cwd=tmp_path, stderr=log) as again:
+        try:
+            wait_until(lambda: "keep --force" in first.log.read_text(), "it gives the remedy")
+        finally:
+            again.terminate()
+
+
 def test_each_command_takes_its_own_part_and_says_so_if_given_another(up, commands, ours, tmp_path):
     cluster = up(2, "--credentials", ours)
     for node in cluster.nodes.values():

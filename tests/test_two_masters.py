@@ -143,6 +143,19 @@ def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus
     assert_whole(cluster.epoch(3), corpus)
 
 
+def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(up, corpus):
+    cluster = up(3)
+    cluster.command("members", "remove", "w2")
+    address = describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby answers")
+    for standby in (address, flag(cluster, "m1", "--dir")):
+        argv = ["reshuffle", "slice", standby, "--epoch", "0", "--worker", "w0"]
+        assert "has never led" in subprocess.run(argv, capture_output=True, text=True).stderr
+        named = subprocess.check_output([*argv, "--members", "w0,w1"], text=True)
+        assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
+
+
 def test_a_master_that_heard_nobody_evicts_nobody_when_the_first_comes_back(up, corpus):
     cluster = up(5, *EVICTING)
     cluster.epoch(0)

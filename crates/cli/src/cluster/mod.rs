@@ -65,8 +65,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns once every node has reached the master, and `cluster.json` is written.
-    pub fn start(dir: &Path, corpus: &CorpusSpec, job: &JobFlags, nodes: &NodeFlags) -> Result<Self> {
+    /// Returns once every node has reached the master, and `cluster.json` is written. That may take an operator, and
+    /// `once_masters_run` is called before any such wait.
+    pub fn start(
+        dir: &Path,
+        corpus: &CorpusSpec,
+        job: &JobFlags,
+        nodes: &NodeFlags,
+        once_masters_run: fn(&Self),
+    ) -> Result<Self> {
         host::allow_many_files();
         let security = nodes.security.load(&[Role::Operator])?;
         let mut security_args = BTreeMap::new();
@@ -117,6 +124,7 @@ impl Cluster {
         for warning in warnings {
             logging::warning(&warning.to_string());
         }
+        once_masters_run(&cluster);
         let status = cluster.start_followers(&corpus_args, job, nodes)?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
         if workers_before != Some(nodes.workers.names().len()) && status.members != nodes.workers {

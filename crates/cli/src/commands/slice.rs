@@ -51,6 +51,10 @@ pub fn run(args: Args) -> Result<()> {
         path.display()
     );
 
+    ensure!(
+        args.members.is_some() || status.term > 0 || status.epoch.is_some(),
+        "this master has never led, so the job may have other members than it was started with; give the leader, or --members"
+    );
     let members = args.members.unwrap_or(status.members);
     let worker = members.index_of(&args.worker);
     let worker =

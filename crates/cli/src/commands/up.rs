@@ -28,7 +28,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut cluster = Cluster::start(&args.dir, &args.selection.of(&args.corpus), &args.job, &args.nodes)?;
+    let corpus = args.selection.of(&args.corpus);
+    let mut cluster =
+        Cluster::start(&args.dir, &corpus, &args.job, &args.nodes, Cluster::announce_when_blocked)?;
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::notice(&format!(
@@ -43,7 +45,6 @@ pub fn run(args: Args) -> Result<()> {
     for address in cluster.nodes().filter_map(|node| node.metrics.as_ref()) {
         logging::notice(&format!("/metrics and /health are on {address}"));
     }
-    cluster.announce_when_blocked();
     while !cluster.is_interrupted() {
         for ending in cluster.ended_nodes()? {
             logging::notice(&ending);

@@ -83,11 +83,12 @@ impl Page {
         let workers = status.workers.iter().map(|worker| ("worker", worker.presence));
         let nodes = status.nodes.iter().map(|node| (&node.role[..], node.presence)).chain(workers);
         let live = |role| (role, nodes.clone().filter(|&node| node == (role, Presence::Live)).count() as u64);
+        let is_needed = |&role: &&str| role != "relay" || status.link.uses_relays();
         self.gauges(
             "live_nodes",
             "Nodes heard from lately",
             "role",
-            ["sender", "relay", "worker"].map(live).into_iter(),
+            ["sender", "relay", "worker"].into_iter().filter(is_needed).map(live),
         );
         if let Some(epoch) = status.epoch {
             self.gauge("epoch", "The last epoch released", epoch as f64);
