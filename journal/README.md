@@ -201,6 +201,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
+- [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)
@@ -218,7 +219,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
-- [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
+- [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)
@@ -227,6 +228,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 
 ### A worker and its disk
