@@ -185,6 +185,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master did not outlive its disk's faults](bug-a-masters-disk.md)
 - [A master exited if its disk had no room for its folder](bug-no-room-for-a-masters-folder.md)
 - [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
+- [A restarted node stayed with another job's master](bug-a-node-stayed-with-another-job.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
@@ -200,6 +201,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
+- [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)
@@ -217,7 +219,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
-- [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
+- [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)
@@ -226,6 +228,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 
 ### A worker and its disk

@@ -143,6 +143,19 @@ def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus
     assert_whole(cluster.epoch(3), corpus)
 
 
+def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(up, corpus):
+    cluster = up(3)
+    cluster.command("members", "remove", "w2")
+    address = describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby answers")
+    for standby in (address, flag(cluster, "m1", "--dir")):
+        argv = ["reshuffle", "slice", standby, "--epoch", "0", "--worker", "w0"]
+        assert "has never led" in subprocess.run(argv, capture_output=True, text=True).stderr
+        named = subprocess.check_output([*argv, "--members", "w0,w1"], text=True)
+        assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
+
+
 def test_a_master_that_heard_nobody_evicts_nobody_when_the_first_comes_back(up, corpus):
     cluster = up(5, *EVICTING)
     cluster.epoch(0)
@@ -552,8 +565,9 @@ def test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word(up, corp
     assert_whole(cluster.epoch(0, cluster.workers if job == "new" else ["w0"]), corpus)
 
 
-def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
-    cluster, old, new = up(3, *EVICTING), ["w1", "w2"], ["new-w1", "new-w2"]
+def replace_frozen_workers(cluster, corpus, old, tmp_path):
+    """Has epoch 1 released to new processes in empty folders, and returns what those are called here."""
+    new = [f"new-{name}" for name in old]
     list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
     cluster.restart("m1")
     cluster.epoch(0)
@@ -564,14 +578,10 @@ def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tm
         cluster.nodes[copy]["socket"] = str(tmp_path / copy / "worker.sock")
         cluster.restart(copy)
     assert_whole(cluster.epoch(1, ["w0", *new]), corpus)
+    return new
 
-    # To the rest, this is a cut. The standby has only its record to go by.
-    for name in ("m0", "w0", *new):
-        cluster.signal(name, signal.SIGSTOP)
-    restart(cluster, "m1")
-    for name in old:
-        cluster.signal(name, signal.SIGCONT)
 
+def assert_standby_is_not_elected(cluster, old):
     def hears_both():
         status = status_of(cluster, "m1")
         return [it["name"] for it in status.get("workers", []) if it["presence"] == "live"] == old
@@ -579,6 +589,37 @@ def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tm
     wait_until(hears_both, "they follow the standby")
     assert_not_released(cluster, 1, old)
     assert not status_of(cluster, "m1")["leads"]
+
+
+def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
+    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    new = replace_frozen_workers(cluster, corpus, old, tmp_path)
+
+    # To the rest, this is a cut. The standby has only its record to go by.
+    for name in ("m0", "w0", *new):
+        cluster.signal(name, signal.SIGSTOP)
+    restart(cluster, "m1")
+    for name in old:
+        cluster.signal(name, signal.SIGCONT)
+    assert_standby_is_not_elected(cluster, old)
+
+
+def test_replaced_workers_that_were_turned_away_elect_no_standby_that_has_no_record(up, corpus, tmp_path):
+    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    new = replace_frozen_workers(cluster, corpus, old, tmp_path)
+    cluster.kill("m1")
+    for name in old:
+        cluster.signal(name, signal.SIGCONT)
+
+    def have_called():
+        return [it["name"] for it in status_of(cluster, "m0").get("workers", []) if it["problem"]] == old
+
+    wait_until(have_called, "the master turns them away")
+    for name in ("m0", "r0", "s0", "w0", *new):
+        cluster.signal(name, signal.SIGSTOP)
+    shutil.rmtree(flag(cluster, "m1", "--dir"))
+    cluster.restart("m1")
+    assert_standby_is_not_elected(cluster, old)
 
 
 def test_a_lost_worker_is_evicted_after_the_others_have_restarted(up):
@@ -731,3 +772,15 @@ def test_a_release_that_no_worker_could_save_outlives_the_masters_record(up, dis
             cluster.restart(name)
         wait_until(lambda: status_of(cluster, "m0").get("leads"), "the replacement leads")
         assert cluster.status()["epoch"] == 1
+
+
+def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, corpus):
+    cluster = up(3, "--seed", 1)
+    cluster.epoch(0)
+    other = describe_second_master(cluster)
+    set_flag(cluster, "m1", "--seed", 2)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the other job's master answers")
+    set_flag(cluster, "r0", "--master", f"{other},{flag(cluster, 'm0', '--listen')}")
+    restart(cluster, "r0")
+    assert_whole(cluster.epoch(9), corpus)
