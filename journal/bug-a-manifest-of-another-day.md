@@ -12,12 +12,13 @@ Found by a tester of the core. Cases: `sender_keeps_a_stale_manifest`, `replacem
 **Cause.** A manifest is only a cache, and a blank record only a guess. Both were taken for the truth about the job.
 
 **Fix.** The job's digest decides. `remake` indexes again, hashing only the files that differ, and replaces the manifest only if the result has that digest.
-The old one is set aside under its own digest, where a master with a record, or a sender, takes it back from. The first version of this fix did not do that, and a tester showed that
-it took an earlier job's only manifest, which a corpus that has grown cannot give again (`sender_overwrites_manifest`).
+The old one is set aside under its own digest, where its job's nodes take it back from. The first version of this fix did not do that, and a tester showed that
+it took an earlier job's only manifest, which a corpus that has grown cannot give again (`sender_overwrites_manifest`, `guess_ignores_what_was_set_aside`).
 A master has the digest in its record, and a sender gets it with its refusal (`Order::OtherCorpus`).
 
 A master whose record is blank takes the digest, and the scheme unless one is named, from etcd or from sealed copies of most of its workers (`master_guess.rs`). It saves a blank record of that job
 and starts again in the same process, so that the election knows nothing of this. Half or fewer have no say (`half_of_two_has_no_say`), or one leftover folder would choose a new job's shuffle. Nor has anyone under `reshuffle run`, whose launch decides.
+`reshuffle up` takes the scheme from its workers' folders (`up_forgets_the_scheme`).
 
 **Cost.** A manifest that was set aside stays in the cache. A sender of the wrong corpus lists it before it exits. A blank master whose workers have another corpus lists its own again and again, for at most a tenth of its time, and answers nobody meanwhile.
 

@@ -148,7 +148,7 @@ BUGS = {
         (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],
     "hand a release over before it is saved": [
-        ("node/src/worker/trainers/answers.rs", "if state.awaits_save =>", "if false =>"),
+        ("node/src/worker/trainers/answers.rs", "if state.awaits_save ||", "if false ||"),
     ],
     "report a roster before it is saved": [
         (

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import assert_whole, wait_until, write_corpus
+from cluster import Cluster, assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
 from test_two_masters import flag, restart, set_flag, slices_within, status_of
 
@@ -18,10 +18,11 @@ NO_SPARE = ("--spare", 0)
 @pytest.fixture
 def etcd_flags(request, tmp_path):
     if not request.param:
-        return []
+        yield []
+        return
     etcd = Etcd(tmp_path / "etcd")
-    request.addfinalizer(etcd.kill)
-    return ["--etcd", etcd.url]
+    yield ["--etcd", etcd.url]
+    etcd.kill()
 
 
 def add_a_file(_corpus, folder):
@@ -89,9 +90,9 @@ def test_a_blank_master_that_indexed_a_changed_corpus_goes_on_once_that_is_put_b
     assert_whole(cluster.epoch(7), corpus)
 
 
-@pytest.mark.parametrize("name", ["s0", "m0"])
+@pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
 def test_a_job_takes_back_its_manifest_from_a_later_job_on_a_corpus_that_has_grown(
-    up, corpus, tmp_path, name
+    up, corpus, tmp_path, name, wiped
 ):
     first = up(3, *NO_SPARE)
     first.epoch(0)
@@ -101,7 +102,7 @@ def test_a_job_takes_back_its_manifest_from_a_later_job_on_a_corpus_that_has_gro
     set_flag(second, "s0", "--manifest", flag(first, name, "--manifest"))
     restart(second, "s0")
     wait_until(lambda: "manifest anew" in second.log.read_text(), "the second job's sender has its own")
-    restart(first, name)
+    restart(first, name, wiped)
     assert_whole(first.epoch(7), corpus)
 
 
@@ -132,6 +133,16 @@ def test_a_blank_master_that_is_given_no_scheme_takes_the_jobs(up, corpus, etcd_
     restart(cluster, "m0", wiped=True)
     assert_whole(cluster.epoch(1), corpus)
     assert cluster.status()["spec"]["scheme"] == "ring"
+
+
+def test_up_takes_the_scheme_from_its_workers_if_it_has_lost_the_record(up, corpus, tmp_path):
+    cluster = up(3, "--transport", "peers", "--scheme", "ring")
+    cluster.epoch(0)
+    cluster.stop()
+    shutil.rmtree(cluster.run / "masters")
+    with Cluster(tmp_path / "corpus", cluster.run, 3, "--transport", "peers") as resumed:
+        assert_whole(resumed.epoch(1), corpus)
+        assert resumed.status()["spec"]["scheme"] == "ring"
 
 
 @pytest.mark.parametrize("is_named", [False, True])

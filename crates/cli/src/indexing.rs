@@ -57,6 +57,9 @@ pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, Corpu
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
+    if let Some(manifest) = take_back(path, digest) {
+        return Some(manifest);
+    }
     with_progress(|progress| {
         reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, digest, progress)
     })

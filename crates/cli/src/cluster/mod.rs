@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
-use reshuffle_plan::JobId;
+use reshuffle_plan::SchemeKind;
 use reshuffle_shell::{
     operator::{self, OperatorError},
     security::Security,
@@ -84,15 +84,15 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let described = workers_described(&folder)?;
         let workers_before = folder.worker_count().or(described);
-        let job = &job.resuming(folder.recorded_scheme());
         let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
         indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
-        if folder.recorded_scheme().is_none() {
-            check_workers_folders(&folder, job.spec(&manifest).id(), nodes)?;
-        }
+        let job = &match folder.recorded_scheme() {
+            None => job_of_workers_folders(&folder, job, &manifest, nodes)?,
+            recorded => job.resuming(recorded),
+        };
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
         let warnings =
             Adviser::new(job, &manifest)?.before_start(&nodes.workers, &[nodes.disk.into()], is_new)?;
@@ -120,7 +120,7 @@ impl Cluster {
             cluster.folder.save_worker_count(count)?;
         }
         cluster.start_masters(&corpus_args, job, nodes)?;
-        check_workers_folders(&cluster.folder, job.spec(&cluster.manifest).id(), nodes)?;
+        job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
         }
@@ -338,18 +338,29 @@ impl Drop for Cluster {
     }
 }
 
+/// These flags, with the scheme that the workers' folders have if they name none.
 /// A worker with another job's folder would wait for that job's master, and say so only in its log.
-fn check_workers_folders(folder: &RunFolder, job: JobId, nodes: &NodeFlags) -> Result<()> {
-    let dirs = nodes.workers.names().iter().map(|name| folder.node_dir("worker", name));
+fn job_of_workers_folders(
+    folder: &RunFolder,
+    job: &JobFlags,
+    manifest: &Manifest,
+    nodes: &NodeFlags,
+) -> Result<JobFlags> {
+    let (mut job, dirs) =
+        (job.clone(), nodes.workers.names().iter().map(|name| folder.node_dir("worker", name)));
     for dir in dirs.filter(|dir| dir.exists()) {
-        let header = FolderDisk::open(&dir).ok().and_then(|disk| Header::read(&disk).ok()?);
-        ensure!(
-            header.is_none_or(|header| header.job == job),
-            "{} belongs to another job; give that job's corpus and settings, or a new --dir",
-            dir.display()
-        );
+        let Some(header) = FolderDisk::open(&dir).ok().and_then(|disk| Header::read(&disk).ok()?) else {
+            continue;
+        };
+        let mut candidates = SchemeKind::ALL.into_iter().map(|scheme| job.resuming(Some(scheme)));
+        job = candidates.find(|it| it.spec(manifest).id() == header.job).with_context(|| {
+            format!(
+                "{} belongs to another job; give that job's corpus and settings, or a new --dir",
+                dir.display()
+            )
+        })?;
     }
-    Ok(())
+    Ok(job)
 }
 
 fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {

@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// A manifest is no state: it can be made again. Returns `error` if the corpus does not give the job's.
 fn restart_with(digest: [u8; 32], corpus: &CorpusSpec, path: &Path, error: Error) -> Error {
-    match indexing::take_back(path, digest).or_else(|| indexing::remake(corpus, path, digest)) {
+    match indexing::remake(corpus, path, digest) {
         Some(_) => {
             tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
             anyhow!("cannot start again: {}; restart this sender", host::restart())
