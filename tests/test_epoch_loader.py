@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import islice, pairwise, product
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -342,6 +344,70 @@ def test_one_rank_may_peek_before_the_others_have_come_to_the_epoch(up):
     with suppress(reshuffle.Timeout):
         batch = next(iter(loader))
     assert batch
+
+
+def peek_in_a_split_model(rank, socket):
+    import lightning
+    import transformers
+
+    import reshuffle.transformers
+    from reshuffle.lightning import DataModule
+
+    def make_dataset():
+        return Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+
+    def peek(loader):
+        """On each rank alone, and then on both beyond a peek. Returns the samples of the first batches."""
+        for turn in range(2):
+            if rank == turn:
+                first = numbers_in(islice(loader, 3))
+            torch.distributed.barrier()
+        assert numbers_in(islice(loader, 4))[: len(first)] == first
+        return first
+
+    def check(model, peeks):
+        by_rank = [None] * 2
+        torch.distributed.all_gather_object(by_rank, model.trained_on)
+        assert by_rank[0] == by_rank[1]
+        epochs = [model.trained_on[:102], model.trained_on[102:]]
+        assert [set(it) for it in epochs] == [set(range(101))] * EPOCHS
+        assert peeks == [it[:24] for it in epochs]
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model, self.peeks = Model(), []
+
+        def on_train_epoch_start(self):
+            self.peeks.append(peek(self.trainer.train_dataloader))
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    class Peeking(transformers.TrainerCallback):
+        def on_step_end(self, _arguments, state, _control, train_dataloader, **_):
+            if state.global_step % len(train_dataloader) == 5:
+                peeks.append(peek(train_dataloader))
+
+    # Each framework takes itself for alone, and the loader both ranks for one replica.
+    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=EPOCHS)
+        trainer.fit(module, DataModule(DataLoader(make_dataset(), 8)))
+        check(module.model, module.peeks)
+    with patch("reshuffle.transformers.data_parallel_rank", return_value=0), TemporaryDirectory() as folder:
+        options = {"use_cpu": True, "save_strategy": "no", "num_train_epochs": EPOCHS, "report_to": []}
+        model, peeks, arguments = Model(), [], transformers.TrainingArguments(folder, **options)
+        data = {"train_dataset": make_dataset(), "callbacks": [Peeking]}
+        reshuffle.transformers.Trainer(model, arguments, **data).train()
+        check(model, peeks)
+
+
+def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
+    cluster = up(2)
+    run_group(tmp_path, peek_in_a_split_model, [cluster.socket(name) for name in cluster.workers])
 
 
 def prepared_by_accelerate(loader):

@@ -171,7 +171,7 @@ class _TrainerLoader(EpochLoader):
         self.trainer = trainer
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
-        self._follow(self._global_step)
+        self._follow("lightning", self._global_step)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
 

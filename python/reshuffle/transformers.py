@@ -247,7 +247,7 @@ class Trainer(transformers.Trainer):
         self._start = _Start(0, 0)
         if isinstance(dataloader, EpochLoader):
             self._training_loader = dataloader
-            dataloader._follow(lambda: self.state.global_step)
+            dataloader._follow("transformers", lambda: self.state.global_step)
             dataloader.set_epoch(0)
         if self._resumed is None:
             return values

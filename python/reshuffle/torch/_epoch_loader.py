@@ -2,9 +2,11 @@
 
 import copy
 import json
+import pickle
 import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import asdict
+from itertools import islice
 from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
@@ -16,7 +18,7 @@ from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer, is_start_of_a_loop
+from reshuffle.torch._loader import Consumer, current_consumer, is_read_by, is_start_of_a_loop
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
@@ -47,7 +49,6 @@ class EpochLoader:
         whole, short = divmod(self.dataset._whole_length(), self.batch_size)
         self._length = (whole + bool(short and not loader.drop_last)) * self._machines
         self._readers = Readers()
-        self._is_led = False
         self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, None)
         # Where a new iterator starts, and the position for as long as none has been trained on.
         self._start = self._settled = self._edge(0)
@@ -55,6 +56,9 @@ class EpochLoader:
         self._loaded: Position | None = None
         # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
+        # The package of the trainer that leads, and for a replica the first batches from a position, pickled.
+        self._leader = ""
+        self._for_peeks: tuple[Position | None, list[bytes]] = None, []
 
     @property
     def next_epoch(self) -> int:
@@ -100,7 +104,8 @@ class EpochLoader:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
         self._undo_peek_beyond()
         whole = self._most_batches() or len(self)
-        return len(self._open().turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
+        self._provide_for_peeks(current := self._open())
+        return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
 
     def __iter__(self) -> Iterator[Any]:
         return Batches(self._next_pass())
@@ -187,9 +192,13 @@ class EpochLoader:
         fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None}
         return self.__dict__ | fresh | {"_settled": self._position()}
 
-    def _follow(self, count_own_steps: Callable[[], int]) -> None:
+    def _follow(self, package: str, count_own_steps: Callable[[], int]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
-        self._readers, self._is_led = Readers(count_own_steps), True
+        self._readers, self._leader = Readers(count_own_steps), package
+
+    @property
+    def _is_led(self) -> bool:
+        return bool(self._leader)
 
     def _accumulating(self) -> int:
         """How many of the latest batches are known to be waiting for a step."""
@@ -295,12 +304,32 @@ class EpochLoader:
             self._start = self._settled = first
         return self._pass
 
+    def _provide_for_peeks(self, current: Pass) -> None:
+        """Gives a replica's ranks the first batches beforehand, since a trainer's hook may peek on one."""
+        if self._replica and self._is_led and current.turns:
+            start = current.position_after(0)
+            if self._for_peeks[0] != start:
+                first = self._replica.broadcast(_apart(self._loader), current.turns[:PEEK_BATCHES])
+                self._for_peeks = start, [pickle.dumps(it) for it in first]
+
     def _batches(self, current: Pass) -> Iterator[Any]:
+        start, first = self._for_peeks
+        if is_read_by(f"{self._leader}."):
+            self._provide_for_peeks(current)
+        elif start == current.position_after(0):
+            return self._look(current, first)
+        return self._read(current)
+
+    def _look(self, current: Pass, first: list[bytes]) -> Iterator[Any]:
+        """Needs no other rank for as long as it is a peek."""
+        yield from map(pickle.loads, first)
+        yield from islice(self._read(current), len(first), None)
+
+    def _read(self, current: Pass) -> Iterator[Any]:
         loader = self._loader
         # Such a loader has one iterator, which a peek would send back to the start under training's feet.
         if loader.persistent_workers and self._readers.is_being_read(current):
-            loader = copy.copy(loader)
-            loader._iterator = None
+            loader = _apart(loader)
         return self._replica.broadcast(loader, current.turns) if self._replica else attempts(loader)
 
     def _check_may_go_on(self, reader: Reader) -> None:
@@ -323,6 +352,13 @@ class EpochLoader:
                 )
             if reader.trained > PEEK_BATCHES:
                 _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
+
+
+def _apart(loader: DataLoader[Any]) -> DataLoader[Any]:
+    """A copy that shares no persistent processes."""
+    loader = copy.copy(loader)
+    loader._iterator = None
+    return loader
 
 
 def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:
