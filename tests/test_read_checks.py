@@ -451,6 +451,30 @@ def test_a_count_of_shuffled_samples_is_saved_only_at_the_end_of_an_epoch(datase
     assert dataset.state_dict(consumed=10 + len(read(batches)))["start"] == 100
 
 
+class ReplacingWrapper(Wrapper):
+    """Knows one sample to be bad, and finds that another is."""
+
+    def __getitem__(self, index):
+        item = self.read(1 if index == 6 else index)
+        return self.read(2) if index == 9 else item
+
+
+@inline_or_forked
+@pytest.mark.parametrize("wrap", [ReplacingWrapper, MixingWrapper])
+def test_a_count_holds_for_a_dataset_that_reads_other_samples_besides(dataset, wrap, processes):
+    for step, _ in enumerate(DataLoader(wrap(dataset), BATCH, **processes), 1):
+        if step * BATCH < SAMPLES:
+            assert dataset.state_dict(consumed=step * BATCH)["start"] == step * BATCH
+
+
+@inline_or_forked
+@pytest.mark.parametrize("steps", [1, 2, 10])
+def test_a_count_is_refused_if_a_wrapper_changes_the_order(dataset, steps, processes):
+    read(DataLoader(Subset(dataset, range(SAMPLES)[::-1]), BATCH, **processes), steps)
+    with pytest.raises(reshuffle.Error, match="out of order"):
+        dataset.state_dict(consumed=steps * BATCH)
+
+
 def test_the_checks_can_be_turned_off(up):
     dataset = open_dataset(up(1), check_reads=False)
     loader = DataLoader(dataset, BATCH, sampler=DistributedSampler(dataset, 2, 0), **FORK)

@@ -192,7 +192,7 @@ class ReadChecks:
         is_new = current.samples == 0
         current.add([int(index) % length for index in indices], fetch and fetch.request)
         if fetch and isinstance(current, LoaderPass):
-            is_in_order = not current.is_shuffled and (current.loader.takes_turns or current.processes == 1)
+            is_in_order = not current.is_shuffled() and (current.loader.takes_turns or current.processes == 1)
             self._shuffled_batch_size.set(Count(0 if is_in_order else current.batch_size, generation))
             if shared := current.loader.shared_batch_size:
                 shared.set(Count(current.batch_size, generation))

@@ -5,7 +5,9 @@ Only a loader's first process keeps count. The processes take turns, so it can s
 
 import bisect
 import math
+import operator
 from collections.abc import Sequence, Sized
+from typing import Any
 
 from reshuffle.torch._loader import Loader
 
@@ -20,6 +22,8 @@ FIRST_INDICES = 4
 SHORT_PASSES = 3
 # How many of those may come from one place in the program, with gradients on but no backward pass.
 IDLE_PASSES = 2
+# What part of the samples a dataset may replace unread, as known to be bad, and still be in order.
+REPLACED_FRACTION = 0.1
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
@@ -39,7 +43,7 @@ class Pass:
         self.steps_at_start = 0
         self.samples = 0
         self.batch_size = 1
-        self.is_shuffled = False
+        self._has_gone_back = False
         self.first_indices: list[int] = []
         self.lowest_indices: list[int] = []
         self._stride = 0
@@ -59,7 +63,7 @@ class Pass:
 
     def _add_index(self, index: int) -> None:
         if self._last_index is not None:
-            self.is_shuffled |= index < self._last_index
+            self._has_gone_back |= index < self._last_index
             self._stride = math.gcd(self._stride, index - self._last_index)
         if len(self.first_indices) < FIRST_INDICES and index != self._last_index:
             self.first_indices.append(index)
@@ -109,6 +113,38 @@ class DirectPass(Pass):
         return self.samples <= 4 * PEEK_BATCHES
 
 
+class Asked:
+    """The indices that a loader has asked for, and whether those were read. A wrapper may map them anew."""
+
+    def __init__(self) -> None:
+        self._is_ascending = True
+        self._last = -1
+        self._requests = self._indices = self._missed = 0
+        self._unread: set[int] = set()
+
+    def add_request(self, request: Any) -> None:
+        try:
+            indices = [operator.index(it) for it in (request if _is_batch(request) else [request])]
+        except TypeError:
+            self._is_ascending = False  # an iterable's, or a wrapper's own kind of index
+            return
+        for index in indices:
+            self._is_ascending &= index > self._last
+            self._last = index
+        self._requests += 1
+        self._indices += len(indices)
+        self._missed += len(self._unread)
+        self._unread = set(indices)
+
+    def add_reads(self, indices: Sequence[int]) -> None:
+        self._unread.difference_update(indices)
+
+    def is_read_in_order(self) -> bool:
+        # The latest request may be under way in another process, unless the trainer has had no other batch.
+        missed = self._missed if self._requests > 1 else len(self._unread)
+        return self._is_ascending and missed <= max(REPLACED_FRACTION * self._indices, 1)
+
+
 class LoaderPass(Pass):
     """One iteration of a DataLoader."""
 
@@ -118,6 +154,7 @@ class LoaderPass(Pass):
         self._request: object = None
         self._requests = 0
         self._items_requested = 0
+        self._asked = Asked()
         # For an iterable: a bit for each sample, and the visits by the last one that was new.
         self._is_read = bytearray(length // 8 + 1 if loader.is_iterable else 0)
         self._visits_at_new = 0
@@ -127,13 +164,19 @@ class LoaderPass(Pass):
         previous, self._request = self._request, request
         if request is not previous:
             self._requests += 1
+            self._asked.add_request(request)
             self._items_requested += _count(request)
             self.batch_size = self.loader.batch_size or max(self.batch_size, _count(request))
+        self._asked.add_reads(indices)
         for index in indices:
             self._add_index(index)
             if self._is_read and not self._is_read[index // 8] & 1 << index % 8:
                 self._is_read[index // 8] |= 1 << index % 8
                 self._visits_at_new = self._visits
+
+    def is_shuffled(self) -> bool:
+        """Not if the loader asks in order, and the dataset only reads others besides, as for mixup."""
+        return self._has_gone_back and not self._asked.is_read_in_order()
 
     def samples_trained_on(self) -> int:
         """0 for a peek. Half of the epoch for what could equally be a peek or a whole pass."""
@@ -199,7 +242,10 @@ class LoaderPass(Pass):
         return self._taken(batches) <= max(min(PEEK_BATCHES, room), 1)
 
 
-def _count(request: object) -> int:
+def _count(request: Any) -> int:
     """How many items a loader asks for: a batch of indices, or one index, which may be a tensor."""
-    dimensions = getattr(request, "ndim", 1)
-    return len(request) if isinstance(request, Sized) and dimensions else 1
+    return len(request) if _is_batch(request) else 1
+
+
+def _is_batch(request: object) -> bool:
+    return isinstance(request, Sized) and bool(getattr(request, "ndim", 1))
