@@ -182,6 +182,29 @@ def test_frameworks_count_each_sample_once(up, corpus, tmp_path):
             assert results[name]["loss"] == pytest.approx(statistics.mean(numbers)), name
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("others", [1, 2])
+def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tmp_path, others):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class Data(DataModule):
+        def val_dataloader(self):
+            loader = DataLoader([("other", b"")])
+            return loader if others == 1 else [loader] * others
+
+    class Module(lightning.LightningModule):
+        def validation_step(self, batch, batch_idx, dataloader_idx=0):
+            seen.setdefault(dataloader_idx, []).extend(batch[0])
+
+    split, seen = write_split(tmp_path / "corpus", 9), {}
+    socket = up(1, "--validation", "val").socket("w0")
+    data = Data(DataLoader(Dataset(socket, tail="pad"), 4), DataLoader(ValidationDataset(socket), 4))
+    lightning.Trainer(accelerator="cpu", barebones=True).validate(Module(), data, verbose=False)
+    assert [sorted(it) for it in seen.values()] == [sorted(split), *[["other"]] * others]
+
+
 def make_datasets_and_then_the_group(rank, rendezvous, socket):
     training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)

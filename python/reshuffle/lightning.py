@@ -8,6 +8,7 @@ from typing import Any
 
 from lightning.pytorch import Callback, LightningDataModule, Trainer
 from lightning.pytorch.core.optimizer import _MockOptimizer
+from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
@@ -34,7 +35,7 @@ class DataModule(LightningDataModule):
         # Only then, since a data module that has this hook hides the model's own.
         if validation is not None:
             self._validation = validation
-            self.val_dataloader = self._validation_loader  # type: ignore[method-assign]
+            self.val_dataloader = self._validation_loaders  # type: ignore[method-assign]
 
     def __setattr__(self, name: str, value: Any) -> None:
         super().__setattr__(name, value)
@@ -61,6 +62,16 @@ class DataModule(LightningDataModule):
         if self._epochs is None or self._epochs.trainer is not trainer:
             self._epochs = _TrainerLoader(self._loader, trainer)
         return self._epochs
+
+    def _validation_loaders(self) -> Any:
+        """The split's, and after it any that a subclass gives."""
+        hook = type(self).val_dataloader
+        others = None if hook is LightningDataModule.val_dataloader else hook(self)
+        if isinstance(others, CombinedLoader):
+            others = others.iterables
+        if others is None:
+            return self._validation_loader()
+        return [self._validation_loader(), *CombinedLoader(others).flattened]
 
     def _validation_loader(self) -> ValidationLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
