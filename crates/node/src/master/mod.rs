@@ -118,9 +118,9 @@ pub struct Master {
     ledger: Box<dyn Ledger>,
     job: JobId,
     sealer: Sealer,
-    /// Until a worker has come that has had a master of this job.
+    /// Until its first campaign.
     objection_to_founding: Option<String>,
-    other_job: other_job::OtherJob,
+    remembered_jobs: other_job::RememberedJobs,
     /// Those that it was started with.
     given_members: Membership,
     launch: Option<OwnLaunch>,
@@ -153,6 +153,8 @@ pub struct Master {
     takes_doubtful_copies: bool,
     /// Another master has answered a roll call that it is further.
     has_heard_of_more: bool,
+    /// Under a shared ledger, until the workers have asked whether a standby's own copy is further.
+    awaits_standbys: bool,
     /// Operators' changes that came while gathering.
     deferred: Vec<(LinkId, ToMaster)>,
     /// By the operator's link.
@@ -196,12 +198,13 @@ impl Master {
             job: record.state.spec.id(),
             sealer,
             objection_to_founding,
-            other_job: Default::default(),
+            remembered_jobs: Default::default(),
             given_members: members,
             launch: own_launch,
             election: Election::new(incarnation, found_term),
             electorate: Electorate::default(),
             record,
+            awaits_standbys: ledger.is_shared(),
             ledger,
             evict_after,
             had_majority: false,

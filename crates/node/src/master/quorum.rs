@@ -68,9 +68,7 @@ impl Electorate {
         witness: Witness,
     ) -> bool {
         // Those that an operator has left may be a quorum elsewhere, so those removed are none without one of them.
-        let has_a_kept_one = workers
-            .clone()
-            .any(|slot| slot.rights.is_required && (!slot.rights.is_voter || witness.vouches_for(slot)));
+        let has_a_kept_one = workers.clone().any(|slot| slot.rights.is_required && witness.vouches_for(slot));
         if has_a_kept_one && self.is_majority(workers.clone(), witness) {
             return true;
         }
@@ -84,7 +82,7 @@ impl Electorate {
         let has_twins = required.clone().any(|WorkerSlot { votes, .. }| {
             votes.may_have_a_twin && !votes.is_caught_up() && !votes.rules_out_other_masters()
         });
-        self.is_whole() && caught_up * 2 >= self.voters.len() && !has_twins
+        self.is_whole() && caught_up * 2 >= self.voters.len() && (!has_twins || witness == Witness::Ledger)
             || required.all(|slot| {
                 slot.votes.rules_out_other_masters()
                     || witness == Witness::Ledger && slot.votes.is_caught_up()

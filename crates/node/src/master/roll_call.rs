@@ -6,7 +6,8 @@
 //! long as they stay, they can have voted nowhere else.
 //!
 //! The processes that they replace may only be frozen, and be a majority at a standby later. So with no shared ledger,
-//! every master that answers must first have saved that all votes so far are [void](Voided).
+//! every master that answers must first have saved that all votes so far are [void](Voided). Such a process that
+//! hears of it tells every master that it comes to.
 
 use std::time::Duration;
 
@@ -41,19 +42,24 @@ impl Master {
             let cause = format!("the standby at {address} has a later record than etcd");
             out.actions.push(Action::Exit(Exit::Deposed(cause)));
         }
+        // With a shared ledger, even a majority that has run throughout may have been removed without its knowing.
+        let live = self.workers.values().filter(|slot| slot.is_live(now));
+        self.awaits_standbys &= !(self.electorate.is_quorum(live, self.witness())
+            && self.none_has_answered_that_it_is_further(now));
     }
 
     /// Once all the workers are here that the job is to go on with. Returns whether the other masters know of it.
+    /// A new job has no votes to void, but so they come to know that it has begun.
     pub(super) fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
         let term = self.election.highest_term().max(self.voided_term());
-        if self.ledger.is_shared() || term == 0 {
+        if self.ledger.is_shared() || term == 0 && self.roll_calls(now).next().is_none() {
             return true;
         }
         if !self.electorate.required().iter().all(|name| self.hears(now, name)) {
             return false;
         }
         self.void(Voided(self.record.state.roster.run, term), out);
-        self.roll_calls(now).all(|(call, _)| call.voided >= term)
+        self.roll_calls(now).all(|(call, _)| call.voided >= Some(term))
     }
 
     fn void(&mut self, voided @ Voided(run, term): Voided, out: &mut Outbox) {
@@ -73,21 +79,35 @@ impl Master {
         self.record.voided_in(self.record.state.roster.run).map_or(0, |voided| voided.1)
     }
 
-    /// The answer for a node of another master. One with a quorum voids nothing: the asker then waits.
+    /// Takes in what a node has heard from another master, and returns whether that is sound. A master with a quorum
+    /// voids nothing: the other then waits.
+    pub(super) fn take_void(
+        &mut self,
+        now: Time,
+        (voided, seal): (Voided, Option<Seal>),
+        out: &mut Outbox,
+    ) -> bool {
+        let is_sound = voided.1 < MAX_COUNT && self.sealer.accepts_void(self.job, voided, seal);
+        if is_sound && !self.hears_quorum(now) {
+            self.void(voided, out);
+        }
+        is_sound
+    }
+
+    /// The answer for a node of another master.
     pub(super) fn answer_the_roll(
         &mut self,
         now: Time,
         voided: Option<(JobId, Voided, Option<Seal>)>,
         out: &mut Outbox,
     ) -> Standing {
-        let is_sound = |&(job, voided, seal): &(_, Voided, _)| {
-            job == self.job && voided.1 < MAX_COUNT && self.sealer.accepts_void(job, voided, seal)
-        };
-        let Some((_, voided, _)) = voided.filter(is_sound) else { return self.standing(now) };
-        if !self.hears_quorum(now) {
-            self.void(voided, out);
+        match voided {
+            Some((job, voided, seal)) if job == self.job && self.take_void(now, (voided, seal), out) => {
+                let has_heard_of_another = self.has_heard_of_another_than(voided.0);
+                Standing { voided: self.sealed_void(voided.0), has_heard_of_another, ..self.standing(now) }
+            }
+            _ => self.standing(now),
         }
-        Standing { voided: self.sealed_void(voided.0), ..self.standing(now) }
     }
 
     pub(super) fn sealed_void(&self, run: RunId) -> Option<(Voided, Option<Seal>)> {
@@ -118,8 +138,13 @@ impl Master {
             && self.none_has_answered_that_it_is_further(now)
     }
 
-    pub(super) fn has_heard_of_another(&self) -> bool {
+    fn has_heard_of_another(&self) -> bool {
         self.is_superseded() || self.has_heard_of_more
+    }
+
+    /// If so, its being listed first lets nobody begin this run.
+    pub(super) fn has_heard_of_another_than(&self, run: RunId) -> bool {
+        self.has_heard_of_another() || self.record.voided.iter().any(|voided| voided.0 != run)
     }
 
     /// Not until every worker that lists other masters has asked them.
@@ -137,19 +162,16 @@ impl Master {
             && calls.any(|call| Some(call.masters) == most && call.silent.is_none())
     }
 
-    /// If so, a master's answer settles nothing: they may come to it a moment later.
+    /// If so, a master's answer settles nothing: they may come to it a moment later. They elect nobody once they
+    /// know that they were removed.
     fn majority_may_be_elsewhere(&self, now: Time) -> bool {
         let heard = self.workers.values().filter(|slot| slot.rights.is_voter && slot.is_live(now)).count();
-        self.witness() == Witness::Workers && heard * 2 < self.electorate.voters().len()
+        self.witness() == Witness::Workers
+            && heard * 2 < self.electorate.voters().len()
+            && !self.record.is_minority_confirmed()
     }
 
-    /// Whether workers are here, and none of them lists another master.
-    pub(super) fn is_the_only_master(&self, now: Time) -> bool {
-        let mut live = self.workers.values().filter(|slot| slot.is_live(now)).peekable();
-        live.peek().is_some() && live.all(|slot| !slot.votes.knows_other_masters)
-    }
-
-    fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
+    pub(super) fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
         self.roll_calls(now).find_map(|(call, since)| Some((clipped(call.ahead.clone()?), since)))
     }
 
