@@ -203,6 +203,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ### `reshuffle run`
 
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
+- [A replacement took an evicted machine's name](bug-a-replacement-took-an-evicted-name.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)

@@ -233,6 +233,40 @@ def test_a_replacement_that_holds_an_older_launch_takes_the_lost_machines_name(s
     assert run_an_epoch(site, corpus, "ac")[0] == ["w0", "w1"]
 
 
+@pytest.mark.parametrize(
+    ("hosts", "names"), [("ad", ["w0", "w2"]), ("ab", ["w0", "w2"]), ("adc", ["w0", "w1", "w2"])]
+)
+def test_a_replacement_takes_a_name_of_those_that_trained_after_an_eviction(site, corpus, hosts, names):
+    flags = ["--machines", "2:3", "--evict-after", "5s"]
+    first = [site.start(host, *flags, "--machine-rank", rank) for rank, host in enumerate("abc")]
+    train(first, 0, corpus)
+    first.pop(1).cut_power()
+    wait_until(lambda: len(first[0].status()["members"]) == 2, "it is evicted")
+    train(first, 1, corpus)
+    finish(first)
+    assert run_an_epoch(site, corpus, hosts)[0] == names
+
+
+def test_a_launch_that_read_no_epoch_does_not_change_whom_a_replacement_stands_for(site, corpus):
+    for hosts in ["abc", "ac"]:
+        run_an_epoch(site, corpus, hosts)
+    assert [machine.exit_code() for machine in site.launch("acd", command=["true"])] == [0] * 3
+    assert run_an_epoch(site, corpus, "ae")[0] == ["w0", "w2"]
+
+
+@pytest.mark.parametrize("hosts", ["de", "be"], ids=["all new", "with a spare"])
+def test_with_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk(site, corpus, etcd, hosts):
+    for earlier in ["abc", "ac"]:
+        run_an_epoch(site, corpus, earlier, "--etcd", etcd.url)
+    assert run_an_epoch(site, corpus, hosts, "--etcd", etcd.url)[0] == ["w0", "w2"]
+
+
+def test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk(site, corpus):
+    for earlier in ["abc", "ac"]:
+        run_an_epoch(site, corpus, earlier)
+    assert run_an_epoch(site, corpus, "de")[0] == ["w0", "w2"]
+
+
 def test_a_tie_between_two_memberships_is_refused(site, corpus):
     for hosts in ["abcd", "ab", "cd"]:
         run_an_epoch(site, corpus, hosts)

@@ -140,7 +140,7 @@ pub fn run(args: Args) -> Result<()> {
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &advice, &mut guess, ledger, &args.dir, address);
     }
-    let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
+    let job = args.etcd_job.unwrap_or_else(|| Etcd::default_name(config.spec.id()));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
     let mirror = Mirror::of(ledger);

@@ -4,6 +4,7 @@ use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use reshuffle_corpus::Location;
+use reshuffle_plan::JobId;
 use reshuffle_shell::ledger::etcd::Etcd;
 
 use super::place::PlaceFlags;
@@ -91,6 +92,12 @@ impl LaunchFlags {
     pub fn named_in_etcd(&self) -> Result<Option<(&str, Etcd)>> {
         let Some(name) = &self.etcd_job else { return Ok(None) };
         Ok(Some((name, Etcd::new(self.etcd.urls()?, name).map_err(anyhow::Error::msg)?)))
+    }
+
+    /// The job's keys, under whichever name it has.
+    pub fn etcd_of(&self, job: JobId) -> Result<Etcd> {
+        let name = self.etcd_job.clone().unwrap_or_else(|| Etcd::default_name(job));
+        Etcd::new(self.etcd.urls()?, &name).map_err(anyhow::Error::msg)
     }
 
     /// The flags that only pass through to a master.

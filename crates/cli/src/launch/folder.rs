@@ -25,11 +25,11 @@ use reshuffle_folder::{ClaimError, Folder, belongs_to_another_user, copy, create
 use reshuffle_node::worker::JobRecord;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, control::JobState};
 
 use super::{
     job::Request,
-    rendezvous::protocol::{Job, LastLaunch, Origin, Standing},
+    rendezvous::protocol::{Job, LastLaunch, Origin, Released, Standing},
     wait::Wait,
 };
 use crate::{host, logging};
@@ -156,10 +156,20 @@ impl MachineFolder {
         FolderDisk::open(&Some(self.node_dir(Role::Worker)).filter(|dir| dir.exists())?).ok()
     }
 
+    fn workers_state(&self) -> Option<JobState> {
+        Some(JobRecord::read(&self.workers_disk()?).ok()??.state)
+    }
+
+    pub fn released(&self) -> Option<Released> {
+        let state = self.workers_state()?;
+        let launch = state.release_since_launch().map(|_| state.roster.launch.id);
+        state.release.map(|release| Released { launch, serial: release.serial, members: release.members })
+    }
+
     /// Absent unless the last launch may go on, and has left its record with the worker.
     pub fn standing(&self) -> Option<Standing> {
         let last = self.last_launch().filter(|last| last.may_go_on)?;
-        let state = JobRecord::read(&self.workers_disk()?).ok()??.state;
+        let state = self.workers_state()?;
         let roster = Some(&state.roster).filter(|roster| roster.launch.id == last.id)?;
         let released = state.release_since_launch().map(|release| &release.members);
         let voters = released.or(roster.first_members.as_ref()).unwrap_or(&roster.members);

@@ -137,6 +137,7 @@ impl Launch {
             last: self.folder.last_launch().cloned(),
             disk: self.args.disk.limit(),
             standing: self.folder.standing(),
+            released: self.folder.released(),
         })
     }
 

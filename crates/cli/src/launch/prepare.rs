@@ -13,7 +13,10 @@ use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_shell::ledger::etcd::Etcd;
-use reshuffle_wire::{access::Role, control::LaunchId};
+use reshuffle_wire::{
+    access::Role,
+    control::{JobState, LaunchId},
+};
 
 use super::{
     Launch,
@@ -21,7 +24,9 @@ use super::{
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
-        protocol::{EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Roles, Stage, Start},
+        protocol::{
+            EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recorded, Roles, Stage, Start,
+        },
     },
     wait::{FIRST_NOTICE_AFTER, Wait},
 };
@@ -43,6 +48,13 @@ struct Findings {
     master_port: Option<u16>,
     /// The disks of which the user has heard what the forecast says.
     advised_on: Vec<DiskLimit>,
+}
+
+enum Progress {
+    Indexing,
+    /// Completes "waiting for ...".
+    Awaits(String),
+    Reached(Stage),
 }
 
 impl Launch {
@@ -119,13 +131,18 @@ impl Launch {
                 // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
                 None => {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
-                    if let (Some(last), Some(_)) = (last, &awaited) {
-                        thread::sleep(last.pause(ASK_AGAIN_AFTER));
-                    } else if let Some(preparation) = &to_prepare
-                        && let Some(stage) = self.prepare(preparation, found, meeting.head.is_some())?
-                    {
-                        meeting.attendee.report(stage);
-                        to_prepare = None;
+                    if let (None, Some(preparation)) = (&awaited, &to_prepare) {
+                        match self.prepare(preparation, found, meeting.head.is_some())? {
+                            Progress::Indexing => {}
+                            Progress::Awaits(line) => awaited = Some(line),
+                            Progress::Reached(stage) => {
+                                meeting.attendee.report(stage);
+                                to_prepare = None;
+                            }
+                        }
+                    }
+                    if awaited.is_some() {
+                        thread::sleep(last.map_or(ASK_AGAIN_AFTER, |last| last.pause(ASK_AGAIN_AFTER)));
                     }
                 }
             }
@@ -148,17 +165,17 @@ impl Launch {
         }
     }
 
-    /// Absent while the corpus is being indexed. That has a thread of its own, so that the launch can end meanwhile.
+    /// Indexing the corpus has a thread of its own, so that the launch can end meanwhile.
     fn prepare(
         self: &Arc<Self>,
         preparation: &Preparation,
         found: &mut Findings,
         is_head: bool,
-    ) -> Result<Option<Stage>> {
+    ) -> Result<Progress> {
         let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
-            return Ok(Some(Stage::Ready));
+            return Ok(Progress::Reached(Stage::Ready));
         }
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
@@ -171,7 +188,7 @@ impl Launch {
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
         }
-        let Some(manifest) = &found.manifest else { return Ok(None) };
+        let Some(manifest) = &found.manifest else { return Ok(Progress::Indexing) };
         let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
         let mut earlier_jobs = earlier_jobs.clone();
         earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
@@ -199,7 +216,19 @@ impl Launch {
         if is_new {
             self.keep(manifest)?;
         }
-        Ok(Some(Stage::Prepared { job, master_port: found.master_port, round: *round }))
+        let mut recorded = None;
+        if roles.has_first_master() && self.args.has_etcd() {
+            match self.args.etcd_of(job.id)?.record() {
+                Ok(record) => recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines)),
+                Err(line) => return Ok(Progress::Awaits(format!("etcd; {line}"))),
+            }
+        }
+        Ok(Progress::Reached(Stage::Prepared {
+            job,
+            master_port: found.master_port,
+            round: *round,
+            recorded,
+        }))
     }
 
     fn wait_while(
@@ -325,5 +354,14 @@ impl Launch {
         let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
         ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
         Ok(())
+    }
+}
+
+impl Recorded {
+    fn of(state: &JobState, job: Job, machines: usize) -> Option<Self> {
+        let released = state.release.as_ref().map(|release| &release.members);
+        let members =
+            released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;
+        (state.spec.id() == job.id).then(|| Self { launch: state.roster.launch.id, members: members.clone() })
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Roles, Settings};
+use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Roles, Settings};
 
 const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
 /// A command that fails at once can be launched hundreds of times in a night.
@@ -49,27 +49,74 @@ fn lack_of(kind: NodeKind) -> String {
     }
 }
 
+/// The members of a launch, by all that the machines which were in it remember.
+#[derive(Clone, Copy)]
+struct Remembered<'a> {
+    launch: LaunchId,
+    /// Those that a checkpoint is most likely of.
+    latest: &'a Membership,
+    first: &'a Membership,
+}
+
+impl<'a> Remembered<'a> {
+    /// For each machine that has been in a launch of the job.
+    fn by(machines: &[&'a Arrival], job: JobId) -> Vec<Option<Self>> {
+        // A machine that was evicted has not heard of what came after.
+        let mut releases = BTreeMap::<_, &Released>::new();
+        for (last, own) in machines.iter().filter_map(|it| it.last_launch_of(job).zip(it.released.as_ref())) {
+            let known = releases.entry(last.id).or_insert(own);
+            *known = max_by_key(*known, own, |it| (it.launch, it.serial));
+        }
+        let fits = |members: &Membership| members.names().len() == machines.len();
+        let of = |last: &'a LastLaunch| {
+            // No checkpoint is of a launch that has read no epoch.
+            let released = releases
+                .get(&last.id)
+                .filter(|it| it.launch == Some(last.id) || fits(&it.members) && !fits(&last.members));
+            let latest = released.map_or(&last.members, |it| &it.members);
+            Self { launch: last.id, latest, first: &last.members }
+        };
+        machines.iter().map(|machine| machine.last_launch_of(job).map(of)).collect()
+    }
+
+    /// The members under which so many machines get the slices that they had.
+    fn of_size(&self, machines: usize) -> Option<&'a Membership> {
+        [self.latest, self.first].into_iter().find(|members| members.names().len() == machines)
+    }
+}
+
 /// Names the workers, or says why the machines' folders leave that open.
 ///
 /// A machine keeps the name that it has had in this job, since its disk holds that worker's samples. Any other
-/// takes the name of a machine that is missing, if there is one, which leaves the membership as it was.
-pub fn names(machines: &[&Arrival], job: JobId) -> Result<Vec<String>, String> {
-    let last = |at: usize| machines[at].last_launch_of(job);
-    let resumed = launch_to_resume(machines, job)?;
-    let is_resumed = |last: &LastLaunch| resumed.is_some_and(|resumed| resumed.members == last.members);
-    // With as many machines as before, a name from any other launch must not change the membership.
-    let same_members = resumed.map(|it| &it.members).filter(|it| it.names().len() == machines.len());
-    let may_keep =
-        |last: &LastLaunch| is_resumed(last) || same_members.is_none_or(|it| it.contains(&last.worker));
-    let mut survivors: Vec<_> =
-        (0..machines.len()).filter_map(|at| Some((at, last(at).filter(|last| may_keep(last))?))).collect();
+/// takes the name of a machine that is missing, if there is one, which leaves the membership as it was. What etcd has
+/// `recorded` counts if none of the machines was in that launch, or in a later one.
+pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> Result<Vec<String>, String> {
+    let remembered = Remembered::by(machines, job);
+    let resumed = match recorded.filter(|it| remembered.iter().flatten().all(|own| own.launch < it.launch)) {
+        Some(Recorded { launch, members }) => {
+            Some(Remembered { launch: *launch, latest: members, first: members })
+        }
+        None => launch_to_resume(machines, &remembered)?,
+    };
+    let is_survivor = |at: usize, last: &LastLaunch| {
+        let is_resumed = |own: Remembered| resumed.is_some_and(|resumed| resumed.latest == own.latest);
+        remembered[at].is_some_and(|own| is_resumed(own) && own.latest.contains(&last.worker))
+    };
+    // With as many machines as before, no other's name must change the membership.
+    let same_members = resumed.and_then(|it| it.of_size(machines.len()));
+    let mut named: Vec<_> =
+        (0..machines.len()).filter_map(|at| Some((at, machines[at].last_launch_of(job)?))).collect();
+    named.retain(|&(at, last)| {
+        is_survivor(at, last) || same_members.is_none_or(|it| it.contains(&last.worker))
+    });
     // A machine that was replaced may come back. Its successor has the later samples.
-    survivors.sort_by_key(|(_, last)| Reverse((is_resumed(last), last.id)));
+    named.sort_by_key(|&(at, last)| Reverse((is_survivor(at, last), last.id)));
     let (mut names, mut taken) = (vec![None; machines.len()], BTreeSet::new());
-    for (at, last) in &survivors {
-        names[*at] = taken.insert(last.worker.clone()).then(|| last.worker.clone());
+    for (at, last) in named {
+        names[at] = taken.insert(last.worker.clone()).then(|| last.worker.clone());
     }
-    let mut free = name_candidates(resumed.map(|it| &it.members)).filter(|name| taken.insert(name.clone()));
+    let former = same_members.or(resumed.map(|it| it.latest));
+    let mut free = name_candidates(former).filter(|name| taken.insert(name.clone()));
     Ok(names
         .into_iter()
         .map(|name| name.or_else(|| free.next()).expect("candidates never run out"))
@@ -78,21 +125,24 @@ pub fn names(machines: &[&Arrival], job: JobId) -> Result<Vec<String>, String> {
 
 /// The last launch with the members that most machines remember. Of several, one with as many machines as there are
 /// now, since only then can the slices stay the same. Fails if that leaves two memberships.
-fn launch_to_resume<'a>(machines: &[&'a Arrival], job: JobId) -> Result<Option<&'a LastLaunch>, String> {
+fn launch_to_resume<'a>(
+    machines: &[&Arrival],
+    remembered: &[Option<Remembered<'a>>],
+) -> Result<Option<Remembered<'a>>, String> {
     let mut launches = BTreeMap::new();
-    for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last_launch_of(job)?))) {
-        let (votes, latest, _) = launches.entry(last.members.names()).or_insert((0, last, &machine.host));
-        (*votes, *latest) = (*votes + 1, max_by_key(*latest, last, |it| it.id));
+    for (machine, own) in machines.iter().zip(remembered).filter_map(|(it, own)| Some((it, (*own)?))) {
+        let (votes, last, _) = launches.entry(own.latest.names()).or_insert((0, own, &machine.host));
+        (*votes, *last) = (*votes + 1, max_by_key(*last, own, |it| it.launch));
     }
-    let fits = |last: &LastLaunch| last.members.names().len() == machines.len();
+    let fit = |launch: &Remembered<'a>| launch.of_size(machines.len());
     let Some(&(most, best, host)) =
-        launches.values().max_by_key(|(votes, last, _)| (*votes, fits(last), last.id))
+        launches.values().max_by_key(|(votes, it, _)| (*votes, fit(it).is_some(), it.launch))
     else {
         return Ok(None);
     };
     match launches
         .values()
-        .find(|(votes, last, _)| *votes == most && fits(last) && last.members != best.members)
+        .find(|(votes, it, _)| *votes == most && fit(it).is_some() && fit(it) != fit(&best))
     {
         Some((_, _, other_host)) => Err(format!(
             "{host} and {other_host} remember different launches of this job, whose slices differ; \

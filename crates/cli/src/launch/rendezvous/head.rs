@@ -208,7 +208,7 @@ fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Re
     for ((_, caller), roles) in machines.iter().zip(roles) {
         let job = match caller.stage {
             Stage::Ready | Stage::Prepared { .. } if !roles.reads_the_corpus() => continue,
-            Stage::Prepared { job, master_port, round: theirs }
+            Stage::Prepared { job, master_port, round: theirs, .. }
                 if theirs == round && (master_port.is_some() || !roles.has(NodeKind::Master)) =>
             {
                 job
@@ -233,7 +233,12 @@ fn participants(
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
-    let names = assignment::names(&arrivals, job.id)?;
+    let has_first_master = roles.iter().position(Roles::has_first_master);
+    let recorded = has_first_master.and_then(|at| match &machines[at].1.stage {
+        Stage::Prepared { recorded, .. } => recorded.as_ref(),
+        _ => None,
+    });
+    let names = assignment::names(&arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = assignment::launch_id(&arrivals, job.id, now.as_millis() as LaunchId);
     let (head, follows) = (arrivals[0].incarnation, assignment::launches_followed(&arrivals, job.id));

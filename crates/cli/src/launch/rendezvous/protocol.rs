@@ -81,6 +81,24 @@ pub struct Arrival {
     pub disk: DiskLimit,
     #[serde(default)]
     pub standing: Option<Standing>,
+    #[serde(default)]
+    pub released: Option<Released>,
+}
+
+/// The last release in a machine's worker's record. Its members need not be those that the launch began with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Released {
+    /// That made it, unless a later one has taken effect since.
+    pub launch: Option<LaunchId>,
+    pub serial: u64,
+    pub members: Membership,
+}
+
+/// By etcd, the job's last launch, and its last membership of as many machines as have come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recorded {
+    pub launch: LaunchId,
+    pub members: Membership,
 }
 
 /// How far a machine's last launch had come, by its worker's record.
@@ -219,6 +237,8 @@ pub enum Stage {
         job: Job,
         master_port: Option<u16>,
         round: u64,
+        #[serde(default)]
+        recorded: Option<Recorded>,
     },
     /// Its command has started.
     Running,

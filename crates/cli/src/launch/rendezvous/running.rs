@@ -239,7 +239,9 @@ impl Running {
         let own_name = last.map(|last| &last.worker);
         let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
         let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
-            absent().find(|machine| machine.rank == arrival.rank && (is_full || machine.is_gone(now)))
+            // One that was lost long ago has been evicted, and the job waits for the last.
+            let may_yield = |it: &&Participant| it.rank == arrival.rank && (is_full || it.is_gone(now));
+            absent().filter(may_yield).max_by_key(|machine| machine.heard_at)
         });
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
         let is_back = |machine: &Participant| {

@@ -36,6 +36,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         may_run: NodeKind::ALL.into(),
         last: None,
         standing: None,
+        released: None,
     }
 }
 
@@ -95,7 +96,7 @@ impl Meeting {
 
 /// For a launch of machines 0 to `last`.
 fn prepared(last: u64) -> Stage {
-    Stage::Prepared { job: JOB, master_port: Some(7400), round: (0..=last).sum() }
+    Stage::Prepared { job: JOB, master_port: Some(7400), round: (0..=last).sum(), recorded: None }
 }
 
 #[test]
@@ -134,6 +135,20 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
     meeting.say(1, &ToHead::Report(Stage::Running));
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert!(matches!(meeting.last_word_to(1), Some(FromHead::Abort(_))));
+}
+
+#[test]
+fn a_newcomer_takes_the_name_of_the_machine_that_was_lost_last() {
+    for last_lost in [1, 2] {
+        let mut meeting = Meeting::new("2:3");
+        (0..3).for_each(|machine| meeting.arrive(machine));
+        meeting.pass(2, &[0, 1, 2], &prepared(2));
+        meeting.pass(60, &[0, last_lost], &Stage::Running);
+        meeting.pass(10, &[0], &Stage::Running);
+        meeting.arrive(3);
+        meeting.pass(2, &[0, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3).unwrap().worker, format!("w{last_lost}"));
+    }
 }
 
 #[test]

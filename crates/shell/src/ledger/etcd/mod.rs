@@ -17,6 +17,7 @@ mod resolver;
 use std::{sync::Arc, time::Duration};
 
 use reshuffle_node::master::{Ledger, Record};
+use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
 use serde_json::{Value, json};
 
@@ -59,6 +60,11 @@ impl Etcd {
             record_prefix: format!("/reshuffle/{job}/record/"),
             folder_key: format!("/reshuffle/{job}/folder"),
         })
+    }
+
+    /// The name of a job that is given none.
+    pub fn default_name(job: JobId) -> String {
+        format!("{:032x}", u128::from_be_bytes(job.0))
     }
 
     /// Succeeds if etcd answers, and lets us read the job's keys.
