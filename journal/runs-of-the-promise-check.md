@@ -34,6 +34,12 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 8b8236a | `--launches`, elastic, on the rounds that lose machines: seeds 910801, 910916 and 910918 | 6 | 30 | 133 | D76 in 2, below |
 | deea7a0 | no round left out, seeds 911001 to 911005; `--launches`, 911006 and 911007. Three began under 9c50b6a | 37 | 223 | 2,173 | D28 in 2 |
 | deea7a0 | trials of `earlier_launch_wakes` with `--replace` | 3 | 11 | 100 | none |
+| 4837325 | seeds 920001 to 920012, as above, with no round left out | 51 | 307 | 3,282 | none |
+| 4837325 | large samples, seeds 920013 to 920015 and 920085; `--upgrade-from` 9c50b6a, 920016 to 920018, 920075 and 920086 | 40 | 222 | 2,733 | D28 in 1 |
+| 4837325 | mostly `single_ranks`, `replaced`, `old_machine` and `far_jump`: sixteen seeds from 920031 to 920088 | 67 | 230 | 4,856 | none. Two reports were the check's own mistakes |
+| 4837325 | with those and the last calm epochs, and no round left out: seeds 920041 to 920058 and 920094 to 920096 | 80 | 496 | 6,522 | none |
+| 4837325 | `--launches`, with all five kinds of trainer: fourteen seeds from 920021 to 920084. Two began under 9c50b6a | 30 | 214 | 587 | D76 in 1, below. Two other reports were of PyTorch's doing |
+| 9c50b6a | `old_machine`, `replaced` and `single_ranks`, seeds 920091 to 920093 | 9 | 40 | 916 | D23 in 3, D11 in 2. None in `old_machine` |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -54,6 +60,16 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 
 **The check's own mistakes** in the trials at 4f03f2e were of three kinds. Three times it took another exit code of the job for the one that it waited for. Twice its 30 s for joining torchrun's rendezvous ran out,
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
+
+**The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
+and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent.
+
+**The other reports at 4837325.** In `replaced`, a cut healed while both processes ran, and the new one rightly exited over its name. And old processes that had etcd on their side took the lead, after the other
+had stepped down; the serials show one history. Under `--launches`, a torchrun that had long lost its store ignored SIGTERM, as it does with no `run` around it. And when all were killed,
+PyTorch's error for its lost store came up through the dataset's checks, which use that store. The check still reports the last as **known_errors**.
+
+**By hand at 4837325,** for what the check leaves out. D45 held over 10,940 epochs, with a worker or the sender killed every second, and so did D113. D121 did not: two jobs became one launch if they differed in torchrun's port and
+had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.

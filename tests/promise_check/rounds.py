@@ -610,7 +610,9 @@ def replaced(job):
     for process in [process for machine in old for process in machine if how != "cut off"]:
         process.send_signal(signal.SIGSTOP)
     for name in names:
-        job.note("replacement", worker=name)
+        # Where the old ones have etcd to themselves, the lead rightly passes to their side.
+        if how == "frozen" or "etcd" not in side:
+            job.note("replacement", worker=name)
         job.start(name)
         job.start_trainers(
             [name], job.last_got[name]["epoch"], job.last_got[name]["checkpoint"], insists=False
