@@ -128,6 +128,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
 - [A worker that was paused for a minute ended its trainers](bug-a-paused-worker-ended-the-trainer.md)
+- [A peek on one rank of a split model hung the job](bug-a-peek-on-one-rank-of-a-replica.md)
+- [A dataset that mixed samples was refused a state](bug-mixing-was-taken-for-shuffling.md)
+- [The validation split hid a data module's other validation data](bug-the-split-hid-other-validation-data.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -213,6 +216,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ### `reshuffle run`
 
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
+- [A replacement took an evicted machine's name](bug-a-replacement-took-an-evicted-name.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
