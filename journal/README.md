@@ -128,6 +128,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
 - [A worker that was paused for a minute ended its trainers](bug-a-paused-worker-ended-the-trainer.md)
+- [A peek on one rank of a split model hung the job](bug-a-peek-on-one-rank-of-a-replica.md)
+- [A dataset that mixed samples was refused a state](bug-mixing-was-taken-for-shuffling.md)
+- [The validation split hid a data module's other validation data](bug-the-split-hid-other-validation-data.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -201,6 +204,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
+- [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)
@@ -212,13 +216,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ### `reshuffle run`
 
 - [One machine's folder outvoted the others](bug-one-folder-outvoted-the-others.md)
+- [A replacement took an evicted machine's name](bug-a-replacement-took-an-evicted-name.md)
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
-- [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
+- [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)
@@ -227,6 +232,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that came back were not members](bug-machines-that-came-back.md)
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
+- [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 
 ### A worker and its disk

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Rules};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
 use reshuffle_node::{
     Exit, Time,
     master::{Master, MasterConfig, Standby},
@@ -99,7 +99,8 @@ pub fn run(args: Args) -> Result<()> {
         {
             return Ok(manifest);
         }
-        match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
+        let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
+        match (indexing::index(&corpus.location, &manifest_path, &options), &recorded) {
             // The record does not say which release began the job.
             (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
                 Err(error.after_change_of_rules(corpus.selection.rules))
@@ -118,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
             error @ (CorpusError::Changed { .. }
             | CorpusError::NoCorpus { .. }
             | CorpusError::Empty { .. }
+            | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if recorded.is_none() => {
             let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
@@ -154,7 +156,7 @@ pub fn run(args: Args) -> Result<()> {
     if etcd_urls.is_empty() {
         return lead_alone(network, &config, &advice, &mut guess, ledger, &args.dir, address);
     }
-    let job = args.etcd_job.unwrap_or_else(|| format!("{:032x}", u128::from_be_bytes(config.spec.id().0)));
+    let job = args.etcd_job.unwrap_or_else(|| Etcd::default_name(config.spec.id()));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{job}/");
     let mirror = Mirror::of(ledger);
@@ -182,6 +184,7 @@ fn lead_alone(
             Ok(master) => network.run(&mut advice.to(master, |master| guess.check(master)))?,
             Err(exit) => exit,
         };
+        guess.see_exit(&exit, |_| {})?;
         step_down(&mut network, exit)?;
     }
 }
@@ -231,6 +234,7 @@ fn lead_when_elected(
             Err(exit) => exit,
         };
         drop(lease);
+        guess.see_exit(&exit, |blank| mirror.replace(blank))?;
         step_down(&mut network, exit)?;
     }
 }
