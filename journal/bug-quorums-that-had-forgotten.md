@@ -60,6 +60,9 @@ A confirmed removal was undone, or an epoch went to two memberships.
 **Fix.** A master begins a job only once every master that answers has saved that it does. That is [the voiding of votes](bug-a-majority-of-replaced-workers.md), for term 0, so nodes also pass it on to one that starts later or is wiped.
 To be listed first then lets a master begin no other run. Making the workers gather at the first master instead would not do, as they may list the masters in different orders, or not all reach it.
 
+A tester of that fix found that the note made a record pass for a job that had begun. So after one master had refused a changed corpus, the other vouched for the old manifest at its next start.
+Such a record now counts as blank, and a master that will refuse sends no note.
+
 **Cost.** A round trip and a sync at each master as a job with standbys begins. A new job in an earlier one's first master's folder waits for every master, or for `keep --force`.
 
-**Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.
+**Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` and the two after it in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.

@@ -962,6 +962,24 @@ fn a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does() {
     assert!(first.standing_told_to(W0).has_heard_of_another);
 }
 
+/// A record that is not blank vouches for its manifest, though the corpus may have changed before any job began.
+#[test]
+fn word_that_another_master_begins_a_job_leaves_a_record_blank() {
+    let blank = Record::new(0, JobState::new(config(1).spec, Roster::first(config(1).members), None));
+    let with_void = |term| Record { voided: vec![Voided(RUN, term)], ..blank.clone() };
+    assert_eq!([0, 1].map(|term| with_void(term).is_blank()), [true, false]);
+}
+
+#[test]
+fn a_master_that_may_not_begin_a_job_tells_no_other_that_it_does() {
+    let config = MasterConfig { objection_to_founding: Some("a file has changed".into()), ..config(1) };
+    let mut stage = Stage::start(config, None, AnyLedger { is_shared: false });
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(&[W0], RollCall { voided: None, ..answered() });
+    stage.answer_polls(&[W0]);
+    assert_eq!(stage.standing_told_to(W0).voided, None);
+}
+
 /// With etcd, they may have been removed without their knowing, and etcd have gone back since.
 #[test]
 fn workers_that_have_run_throughout_elect_no_leader_whose_standby_is_further() {

@@ -74,10 +74,10 @@ impl Record {
         }
     }
 
-    /// Whether it holds nothing but the settings that its master was started with.
+    /// Whether it holds nothing but the settings that its master was started with, and word that a job was about to begin.
     pub fn is_blank(&self) -> bool {
         let JobState { roster, release, .. } = &self.state;
-        self.term == 0 && self.voided.is_empty() && release.is_none() && roster.version == 1
+        self.term == 0 && self.voided.iter().all(|it| it.1 == 0) && release.is_none() && roster.version == 1
     }
 
     /// A blank record of another job does not: its master had only guessed, or was refused.

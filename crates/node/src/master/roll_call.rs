@@ -52,7 +52,8 @@ impl Master {
     /// A new job has no votes to void, but so they come to know that it has begun.
     pub(super) fn void_earlier_votes(&mut self, now: Time, out: &mut Outbox) -> bool {
         let term = self.election.highest_term().max(self.voided_term());
-        if self.ledger.is_shared() || term == 0 && self.roll_calls(now).next().is_none() {
+        let has_news = self.roll_calls(now).next().is_some() && self.objection_to_founding().is_none();
+        if self.ledger.is_shared() || term == 0 && !has_news {
             return true;
         }
         if !self.electorate.required().iter().all(|name| self.hears(now, name)) {
