@@ -63,6 +63,10 @@ To be listed first then lets a master begin no other run. Making the workers gat
 A tester of that fix found that the note made a record pass for a job that had begun. So after one master had refused a changed corpus, the other vouched for the old manifest at its next start.
 Such a record now counts as blank, and a master that will refuse sends no note.
 
+The same tester had a standby take over before the first release, which needs no note, and the first master later began the job again. So probes now name the term of the asker's master, and a master with no release saves that it has heard of a later one.
+We first let no master that has had a term begin a job alone. But then a new job whose workers restart before its first epoch waited for a standby that was not running, and that one must start.
+So a first master that has heard from no node since is as good as wiped.
+
 **Cost.** A round trip and a sync at each master as a job with standbys begins. A new job in an earlier one's first master's folder waits for every master, or for `keep --force`.
 
-**Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` and the two after it in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.
+**Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` and the three after it in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.

@@ -165,7 +165,10 @@ fn a_made_up_term_leaves_room_to_count_on() {
 #[test]
 fn only_a_master_can_void_votes() {
     let (mut standby, voided) = (blank_master(OURS), Voided(1, 5));
-    standby.say(LIAR, &ToMaster::AskStanding { voided: Some((config(1).spec.id(), voided, None)) });
+    standby.say(
+        LIAR,
+        &ToMaster::AskStanding { voided: Some((config(1).spec.id(), voided, None)), follows: None },
+    );
     assert_eq!(standby.standing_told_to(LIAR).voided, None);
 }
 

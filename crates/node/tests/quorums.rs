@@ -486,6 +486,39 @@ fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_a
     }
 }
 
+#[test]
+fn the_few_go_on_as_well_under_a_later_leader_that_has_seen_the_removal_saved() {
+    let mut record = record();
+    record.state.roster.members = Membership::numbered(1).unwrap();
+    let mut stage = Stage::start(config(3), Some(record), AnyLedger { is_shared: false });
+    (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+    stage.answer_polls(&[W0, W1, W2]);
+    [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    [W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+    stage.report_roll_call(&[W0], answered());
+    stage.answer_polls(&[W0]);
+    assert!(stage.status().leads);
+}
+
+#[test]
+fn a_worker_can_be_added_to_new_members_whose_predecessors_are_gone() {
+    let (mut stage, [n0, n1]) = (with_only_new_members(&["n0"]), [LinkId(20), LinkId(22)]);
+    for (link, name) in [(n0, "n0"), (n1, "n1")] {
+        stage.greet_as(link, name, WORKER, listing_two(caught_up_in(RUN, 1)));
+    }
+    stage.answer_polls(&[W0, W1, n0]);
+    [W0, W1, n0].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+    stage.report_roll_call(&[n0, n1], answered());
+    stage.answer_polls(&[n0, n1]);
+    assert!(stage.status().leads);
+
+    stage.say(OPERATOR, &change(&["n1"], &[], false));
+    stage.report_roll_call(&[n0, n1], answered());
+    stage.answer_polls(&[n0, n1]);
+    assert_eq!((stage.status().leads, stage.status().members.count()), (true, 2));
+}
+
 /// A master that knows that only `w0` was kept, and the state in its record.
 fn away_from_the_kept_one() -> (Stage, JobState) {
     let mut stage = left_with_one();
@@ -980,6 +1013,22 @@ fn a_master_that_may_not_begin_a_job_tells_no_other_that_it_does() {
     assert_eq!(stage.standing_told_to(W0).voided, None);
 }
 
+/// A standby may take the job over before the first release, which needs no word of this one's.
+#[test]
+fn a_first_master_that_has_been_asked_by_a_later_ones_node_lets_nobody_begin_a_job() {
+    for term in [1, 2] {
+        let mut first = Stage::new(1, Default::default());
+        assert!(begins_without_the_standby(&mut first));
+        first.hang_up(W0);
+        first.say(
+            LinkId(99),
+            &ToMaster::AskStanding { voided: None, follows: Some((config(1).spec.id(), term)) },
+        );
+        first.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+        assert_eq!(first.standing_told_to(RESTARTED).has_heard_of_another, term == 2);
+    }
+}
+
 /// With etcd, they may have been removed without their knowing, and etcd have gone back since.
 #[test]
 fn workers_that_have_run_throughout_elect_no_leader_whose_standby_is_further() {
@@ -1114,7 +1163,7 @@ fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_
 fn term_of_an_idle_standby() -> u64 {
     let record = Record::new(0, JobState::new(config(1).spec, Roster::first(config(1).members), None));
     let mut standby = Stage::start(config(1), Some(record), AnyLedger { is_shared: false });
-    standby.say(W0, &ToMaster::AskStanding { voided: None });
+    standby.say(W0, &ToMaster::AskStanding { voided: None, follows: None });
     standby.standing_told_to(W0).ballot.term
 }
 

@@ -110,7 +110,12 @@ pub enum ToMaster {
     Vote { round: u64 },
     /// From a node that looks for a better master. It passes on what its present one has voided, and in which job.
     /// Answered by `Standing`.
-    AskStanding { voided: Option<(JobId, Voided, Option<Seal>)> },
+    AskStanding {
+        voided: Option<(JobId, Voided, Option<Seal>)>,
+        /// The job and the term of its present master.
+        #[serde(default)]
+        follows: Option<(JobId, Term)>,
+    },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
     AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.

@@ -48,7 +48,10 @@ impl Master {
                 }
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
-            ToMaster::AskStanding { voided } => {
+            ToMaster::AskStanding { voided, follows } => {
+                if follows.is_some_and(|(job, term)| job == self.job && term > self.record.term) {
+                    self.note_another_master(out);
+                }
                 let standing = self.answer_the_roll(now, voided, out);
                 self.answer_and_close(now, link, Order::Standing(standing), out)
             }

@@ -151,8 +151,6 @@ pub struct Master {
     doubtful_copy: Option<DoubtfulCopy>,
     /// An operator has said to.
     takes_doubtful_copies: bool,
-    /// Another master has answered a roll call that it is further.
-    has_heard_of_more: bool,
     /// Under a shared ledger, until the workers have asked whether a standby's own copy is further.
     awaits_standbys: bool,
     /// Operators' changes that came while gathering.
@@ -223,7 +221,6 @@ impl Master {
             of_other_runs: BTreeMap::new(),
             doubtful_copy: None,
             takes_doubtful_copies: false,
-            has_heard_of_more: false,
             deferred: Vec::new(),
             unconfirmed: BTreeMap::new(),
             deposed: false,
@@ -302,6 +299,7 @@ impl Master {
             if !self.is_superseded() {
                 self.direct_the_job(now, out);
             }
+            self.confirm_minority(out);
             self.confirm_changes(now, out);
         }
         self.announce_standing(now, out);

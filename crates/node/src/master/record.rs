@@ -2,7 +2,7 @@
 
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::{JobState, LaunchId, LinkSettings, RunId, Seal, Term},
+    control::{JobState, LaunchId, LinkSettings, Roster, RunId, Seal, Term},
     election::Voided,
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
@@ -33,6 +33,9 @@ pub struct Record {
     /// To lose this costs only an operator's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmed_minority: Option<(u64, u64)>,
+    /// Before its first release, it was told that another master has had a later term, or has got further.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_heard_of_another: bool,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
@@ -59,7 +62,7 @@ impl Record {
     /// With no figures and no events.
     pub fn new(term: Term, state: JobState) -> Self {
         let (is_in_doubt, sealed_under, voided, confirmed_minority) = Default::default();
-        let (link, corpus, epochs, events) = Default::default();
+        let (has_heard_of_another, link, corpus, epochs, events) = Default::default();
         Self {
             term,
             state,
@@ -67,6 +70,7 @@ impl Record {
             sealed_under,
             voided,
             confirmed_minority,
+            has_heard_of_another,
             link,
             corpus,
             epochs,
@@ -117,11 +121,16 @@ impl Record {
     }
 
     pub(super) fn confirm_minority(&mut self) {
-        self.confirmed_minority = Some((self.state.serial(), self.state.roster.digest()));
+        self.confirmed_minority = Some(self.electorate_key());
     }
 
     pub(super) fn is_minority_confirmed(&self) -> bool {
-        self.confirmed_minority.is_some_and(|it| it == (self.state.serial(), self.state.roster.digest()))
+        self.confirmed_minority.is_some_and(|it| it == self.electorate_key())
+    }
+
+    /// To sign the roster off again changes nobody's vote.
+    fn electorate_key(&self) -> (u64, u64) {
+        (self.state.serial(), Roster { term: 0, sign_offs: 0, ..self.state.roster.clone() }.digest())
     }
 
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {

@@ -162,7 +162,8 @@ impl Master {
     }
 
     /// Whether the record is only a copy from under half of the workers' folders, none of which is known to be in use.
-    /// Those may be left from an earlier run, so nobody is told of its epoch, and nothing is decided.
+    /// Those may be left from an earlier run, so nobody is told of its epoch, and nothing is decided. A master that
+    /// objects to a new job refuses it instead.
     pub(super) fn may_be_left_over(&self) -> bool {
         let is_a_copy = self.record.term == 0 && self.launch.is_none();
         let Some(run) = self.record.state.run().filter(|_| is_a_copy) else { return false };
@@ -170,6 +171,7 @@ impl Master {
             self.workers.values().filter(|it| it.rights.is_required && it.votes.brought_run == Some(run));
         bringers.count() * 2 < self.electorate.required().len()
             && !self.takes_doubtful_copies
+            && self.objection_to_founding().is_none()
             && !self.workers.values().any(|slot| slot.votes.is_caught_up())
     }
 

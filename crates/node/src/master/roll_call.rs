@@ -29,7 +29,9 @@ impl Master {
             return;
         }
         self.observe_term(now, self.roll_calls(now).map(|(call, _)| call.term).max().unwrap_or(0));
-        self.has_heard_of_more |= self.master_ahead(now).is_some();
+        if self.master_ahead(now).is_some() {
+            self.note_another_master(out);
+        }
         if self.may_found_the_job(now) || self.other_masters_are_no_further(now) {
             if self.void_earlier_votes(now, out) {
                 self.clear_workers(true);
@@ -139,8 +141,16 @@ impl Master {
             && self.none_has_answered_that_it_is_further(now)
     }
 
+    /// It matters only until the record has a release.
+    pub(super) fn note_another_master(&mut self, out: &mut Outbox) {
+        let is_open = self.record.state.release_since_launch().is_none();
+        if is_open && !std::mem::replace(&mut self.record.has_heard_of_another, true) {
+            self.save(out);
+        }
+    }
+
     fn has_heard_of_another(&self) -> bool {
-        self.is_superseded() || self.has_heard_of_more
+        self.is_superseded() || self.record.has_heard_of_another
     }
 
     /// If so, its being listed first lets nobody begin this run.

@@ -112,7 +112,14 @@ impl Master {
             if takes_votes {
                 self.clear_workers(false);
             }
+            // Those who were removed still elect nobody without one of the few.
+            let stays_confirmed = self.record.is_minority_confirmed()
+                && after.required().is_superset(self.electorate.required());
             self.adopt_roster(now, roster, "an operator", out);
+            if stays_confirmed {
+                self.record.confirm_minority();
+                self.save(out);
+            }
             self.withdraw_outdated_proposal();
         }
         if force {
@@ -214,20 +221,35 @@ impl Master {
         self.save(out);
     }
 
-    /// Answers operators whose changes a quorum has saved, or has had long enough to.
-    pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
-        if self.unconfirmed.is_empty() {
-            return;
-        }
-        let (roster, witness) = (&self.record.state.roster, self.witness());
+    /// Whether this master leads, and a quorum has saved its roster.
+    fn is_roster_safe(&self) -> bool {
+        let roster = &self.record.state.roster;
         let digest = roster.digest();
         // A worker that is challenged may have come back already, with another disk than the one that it saved on.
         let savers = self.workers.values().filter(|slot| {
             slot.report.as_ref().is_some_and(|it| it.saved_roster == digest)
                 && slot.told.unanswered_challenge.is_none()
         });
-        let is_safe =
-            self.election.is_won() && !roster.awaits_generation && self.electorate.is_quorum(savers, witness);
+        self.election.is_won()
+            && !roster.awaits_generation
+            && self.electorate.is_quorum(savers, self.witness())
+    }
+
+    /// Whichever master made the removal, since those who were removed may be switched off at any time.
+    pub(super) fn confirm_minority(&mut self, out: &mut Outbox) {
+        let is_open = !self.electorate.is_whole() && self.electorate.kept_against_half().is_lt();
+        if is_open && !self.record.is_minority_confirmed() && self.is_roster_safe() {
+            self.record.confirm_minority();
+            self.save(out);
+        }
+    }
+
+    /// Answers operators whose changes a quorum has saved, or has had long enough to.
+    pub(super) fn confirm_changes(&mut self, now: Time, out: &mut Outbox) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let (roster, is_safe) = (&self.record.state.roster, self.is_roster_safe());
         // A worker that was added back turns its trainers away until it knows.
         let lags =
             |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|it| it.roster_version != roster.version);
@@ -256,10 +278,6 @@ impl Master {
                 None => {
                     // Those that are left need the others no longer, since a quorum knows of their removal.
                     self.clear_workers(true);
-                    if self.electorate.kept_against_half().is_lt() {
-                        self.record.confirm_minority();
-                        self.save(out);
-                    }
                     self.send_status(now, link, out);
                 }
             }

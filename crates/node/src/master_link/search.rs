@@ -85,7 +85,10 @@ impl Search {
             if (index != present || may_have_moved) && !self.is_asking(index) {
                 let link = out.dial_master(address);
                 let voided = ours.voided.map(|(voided, seal)| (ours.job, voided, seal));
-                out.send(link, &ToMaster::AskStanding { voided });
+                out.send(
+                    link,
+                    &ToMaster::AskStanding { voided, follows: Some((ours.job, ours.ballot.term)) },
+                );
                 self.probes.insert(link, (index, now));
             }
         }
@@ -138,7 +141,8 @@ impl Search {
         let Some((present, since)) = self.present else { return false };
         // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs.
         if present.job != other.job {
-            return !has_a_job && other.has_quorum && !present.has_quorum && now >= since + GATHERED_AFTER;
+            let is_unused = !present.has_quorum && present.ballot.term == 0 && present.progress.serial == 0;
+            return !has_a_job && other.has_quorum && is_unused && now >= since + GATHERED_AFTER;
         }
         if other.is_standby || other.ballot.master == present.ballot.master {
             return false;
@@ -239,6 +243,12 @@ mod tests {
         assert!(!prefers(ms(1000), true, false));
         assert!(!prefers(GATHERED_AFTER, false, false));
         assert!(!prefers(GATHERED_AFTER, true, true));
+
+        // One that has a history is no mistake, and only waits for its workers.
+        let (mut search, mut own) = (probing(false), standing(false));
+        own.progress.serial = 3;
+        search.set_standing(ms(1), own);
+        assert!(!search.prefers(GATHERED_AFTER, &other(true), false));
     }
 
     #[test]

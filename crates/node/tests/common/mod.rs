@@ -132,8 +132,9 @@ impl Stage {
 
     /// As a worker that follows this master asks the other. Returns the term up to which that has voided votes.
     pub fn probe(&self, worker: LinkId, other: &mut Self) -> Option<Term> {
-        let (Standing { job, voided, .. }, probe) = (self.standing_told_to(worker), LinkId(99));
-        other.say(probe, &ToMaster::AskStanding { voided: voided.map(|(voided, seal)| (job, voided, seal)) });
+        let (Standing { job, voided, ballot, .. }, probe) = (self.standing_told_to(worker), LinkId(99));
+        let (voided, follows) = (voided.map(|(voided, seal)| (job, voided, seal)), Some((job, ballot.term)));
+        other.say(probe, &ToMaster::AskStanding { voided, follows });
         other.standing_told_to(probe).voided.map(|(voided, _)| voided.1)
     }
 
