@@ -936,6 +936,20 @@ def test_a_resume_may_have_only_a_bad_batch_left(open_dataset, order):
     assert loop.stepped_on == [it for batch in good_batches(order, bad).values() for it in batch]
 
 
+@pytest.mark.parametrize("steps", [False, True])
+def test_a_loop_that_counts_its_batches_may_pass_over_the_last(open_dataset, order, steps):
+    bad, read = {order[100]}, []
+    loader, loop = EpochLoader(loader_that_raises(open_dataset(), bad)), Loop()
+    for _ in range(EPOCHS):
+        batches = iter(loader)
+        for _ in range(len(loader)):
+            with suppress(OSError):
+                read.append(next(batches))
+                if steps:
+                    loop.train(read[-1])
+    assert numbers_in(read) == [it for batch in good_batches(order, bad).values() for it in batch]
+
+
 def test_a_pass_that_was_interrupted_does_not_seem_to_be_over(open_dataset, order):
     batches = iter(EpochLoader(loader_that_raises(open_dataset(), {order[0]}, KeyboardInterrupt)))
     with pytest.raises(KeyboardInterrupt):

@@ -140,11 +140,10 @@ class EpochLoader:
                         "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
                     ) from stop
                 if isinstance(batch, Failure):
-                    yield batch
-                    self._readers.count_failure(reader)  # only now, since the error may have ended the run
+                    self._readers.count_failure(reader)
                 else:
                     self._readers.count_batch(reader, batch)
-                    yield batch
+                yield batch
             reader.has_run_out = True
 
     @uncompiled

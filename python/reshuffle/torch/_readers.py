@@ -127,7 +127,12 @@ class Reader:
         return reader, min(batches, reader.taken)
 
     def without_last(self, batches: int, last: int) -> int:
-        """How many of so many batches come before the `last` ones that did not raise."""
+        """How many of so many batches come before the `last` ones that did not raise.
+
+        Leaves out one that has only just raised, since its error may be ending the run.
+        """
+        if self.failed[-1:] == [batches - 1] and batches == self.taken and not self.has_run_out:
+            batches -= 1
         before = batches - last
         for number in reversed(self.failed):
             before -= before <= number < batches
