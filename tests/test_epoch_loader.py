@@ -587,6 +587,31 @@ def test_the_hugging_face_trainer_trains_whole_epochs_after_a_short_rest(open_da
     assert train(20, dataloader_drop_last=True, ignore_data_skip=True, **saved) == order[101:201]
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, order, tmp_path, is_interrupted):
+    from transformers import TrainerCallback, TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Stop(TrainerCallback):
+        def on_step_end(self, _arguments, state, control, **_):
+            control.should_training_stop = state.global_step == 17
+            if control.should_training_stop and is_interrupted:
+                raise InterruptedError
+
+    def train(checkpoint=None, **options):
+        arguments = TrainingArguments(tmp_path, use_cpu=True, num_train_epochs=EPOCHS, save_steps=12)
+        trainer = Trainer(Model(), arguments, train_dataset=open_dataset(), **options)
+        with suppress(InterruptedError):
+            trainer.train(checkpoint)
+        trainer.save_model()
+        trainer.save_state()
+        return trainer.model.trained_on
+
+    assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
+
+
 def resumed_after(batches, open_dataset):
     """A new loader of batches of 8, with the state of a loop that has stepped on so many."""
     saver, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()

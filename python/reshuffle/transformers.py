@@ -99,6 +99,12 @@ class ReshufflePosition(TrainerCallback, ExportableState):
     def on_train_begin(self, *_: Any, **objects: Any) -> None:
         self._loader = objects["train_dataloader"]
 
+    def on_train_end(self, _arguments: Any, state: TrainerState, *_: Any, **__: Any) -> None:
+        self.write_to(state)
+
+    def write_to(self, state: TrainerState) -> None:
+        cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
+
     def state(self) -> dict[str, Any]:
         return {"args": {}, "attributes": {}, "loader": self._loader and self._loader.state_dict()}
 
@@ -131,6 +137,13 @@ class Trainer(transformers.Trainer):
         self.remove_callback(ReshufflePosition)
         self.add_callback(ReshufflePosition)
         return super().train(checkpoint, *args, **options)
+
+    def save_state(self) -> None:
+        """The stock method writes the callbacks' states as of the last checkpoint."""
+        for callback in self.callback_handler.callbacks:
+            if isinstance(callback, ReshufflePosition):
+                callback.write_to(self.state)
+        super().save_state()  # type: ignore[no-untyped-call]
 
     def _inner_training_loop(self, *args: Any, **options: Any) -> Any:
         try:
