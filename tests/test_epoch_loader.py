@@ -501,6 +501,23 @@ def test_lightning_goes_on_with_an_epoch_that_a_stop_cut_short(lightning_parts, 
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("between", ["another validates", "another fits", "other data"])
+def test_lightning_saves_the_position_of_the_trainer_that_saves(lightning_parts, order, tmp_path, between):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=17), make_module(), make_module(), make_data()
+    trainer.fit(module, data)
+    if between == "another validates":
+        make_trainer().validate(module, data, verbose=False)
+    elif between == "another fits":
+        make_trainer(max_steps=2).fit(make_module(), data)
+    else:
+        trainer.validate(module, make_data(), verbose=False)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_another_fit_goes_on_also_with_a_new_data_module(lightning_parts, order):
     make_trainer, make_module, make_data = lightning_parts
     trainer, module, first = make_trainer(), make_module(), make_data()

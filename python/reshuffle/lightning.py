@@ -1,6 +1,7 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
 from collections.abc import Generator, Mapping
+from contextlib import ExitStack
 from dataclasses import asdict, fields
 from functools import partial
 from types import SimpleNamespace
@@ -43,15 +44,16 @@ class DataModule(LightningDataModule):
         if name == "trainer" and isinstance(value, Trainer):
             connector: Any = value._checkpoint_connector
             connector.restore_datamodule = partial(_restore_data_module, value)
+            connector.dump_checkpoint = partial(_dump_checkpoint, value)
 
     def train_dataloader(self) -> EpochLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
         loader, loop = self._loader_for(self.trainer), self.trainer.fit_loop
-        last: Any = getattr(loop.on_run_start, "__self__", None)
+        last = _last_loader(self.trainer)
         # No hook comes before every callback's `on_train_start`.
         loop.on_run_start = loader._start_run  # type: ignore[method-assign]
         # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
-        if loop._combined_loader is None and loader.goes_on_from(last) and not loop.is_resuming:
+        if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
             loader.load_state_dict(state)
             _align(counts, Position(**state))
@@ -82,10 +84,16 @@ class DataModule(LightningDataModule):
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
     def state_dict(self) -> dict[str, Any]:
-        if self._epochs and self._epochs.trainer is self.trainer:
+        if (trainer := self.trainer) is None:
+            return {}
+        if self._epochs and self._epochs.trainer is trainer:
             return {"reshuffle": self._epochs.state_dict()}
+        # Since its fit, the Trainer may have had another data module, or this one another Trainer.
+        last = _last_loader(trainer)
+        if last and last.has_trained and (last._loader is self._loader or trainer.state.fn != "fit"):
+            return {"reshuffle": last.state_dict()}
         # Also before the first batch, since the Tuner comes back to a checkpoint from then.
-        return {"reshuffle": asdict(Position(self.trainer.current_epoch))} if self.trainer else {}
+        return {"reshuffle": asdict(Position(trainer.current_epoch))}
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Only a fit that resumes has a use for the position. `validate` and others load checkpoints too."""
@@ -99,6 +107,22 @@ class DataModule(LightningDataModule):
         # Lightning loads these next.
         if loops := trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
             _align(loops["fit_loop"], Position(**state_dict["reshuffle"]))
+
+
+def _last_loader(trainer: Trainer) -> "_TrainerLoader | None":
+    """That of its latest fit."""
+    loader = getattr(trainer.fit_loop.on_run_start, "__self__", None)
+    return loader if isinstance(loader, _TrainerLoader) else None
+
+
+def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:
+    """A data module knows only the last Trainer that was given it, which may not be the one that saves."""
+    connector, data = trainer._checkpoint_connector, getattr(trainer, "datamodule", None)
+    with ExitStack() as stack:
+        if isinstance(data, DataModule):
+            stack.callback(setattr, data, "trainer", data.trainer)
+            data.trainer = trainer
+        return type(connector).dump_checkpoint(connector, *arguments, **options)
 
 
 def _restore_data_module(trainer: Trainer) -> None:
@@ -186,11 +210,9 @@ class _TrainerLoader(EpochLoader):
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
 
-    def goes_on_from(self, last: object) -> bool:
-        """Whether that is a loader which has trained on the same samples, be it another data module's."""
-        if not (isinstance(last, _TrainerLoader) and last.has_trained):
-            return False
-        return (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
+    def goes_on_from(self, last: "_TrainerLoader") -> bool:
+        """Whether that loader has trained on the same samples, be it another data module's."""
+        return last.has_trained and (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
 
     def _next_pass(self) -> Generator[Any, None, None]:
         # Batches that had had no step lead the pass of the Trainer's epoch. A peek ends with them.
