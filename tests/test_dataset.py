@@ -162,6 +162,27 @@ def test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_
     assert sorted(got + keys_of(loader)) == sorted(first)
 
 
+@pytest.mark.parametrize("processes", [0, 2])
+@pytest.mark.parametrize("way", ["shuffled", "wrapped"])
+def test_a_stateful_loaders_count_holds_only_for_its_own_epoch(up, way, processes):
+    def open_loader():
+        dataset = dataset_on(cluster, tail="pad")
+        read = Beside(dataset) if way == "wrapped" else dataset
+        return dataset, StatefulDataLoader(read, BATCH, shuffle=way == "shuffled", num_workers=processes)
+
+    cluster = up(1)
+    dataset, loader = open_loader()
+    dataset.set_epoch(0)
+    first = keys_of(itertools.islice(loader, len(loader)))
+    state = copy.deepcopy(loader.state_dict())
+
+    for epoch, expected in (0, []), (1, first):
+        dataset, loader = open_loader()
+        load_loader_state(loader, state)
+        dataset.set_epoch(epoch)
+        assert sorted(keys_of(loader)) == sorted(expected)
+
+
 @pytest.mark.parametrize(("tail", "after_the_end"), [("drop", 1), ("pad", 1), ("uneven", 0)])
 def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, after_the_end):
     cluster = up(1)

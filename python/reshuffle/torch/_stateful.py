@@ -4,7 +4,8 @@ That loader tells its dataset of a state only at the next `iter()`, and never ho
 needs both before it asks for an epoch. This module is the only one that knows torchdata's private keys.
 """
 
-from collections.abc import Mapping, Sized
+from collections.abc import Iterator, Mapping, Sized
+from functools import partial
 from typing import Any, cast
 
 from torch.utils.data import DataLoader, SequentialSampler
@@ -37,10 +38,30 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         return
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
         load(state)
+        if state and not state["_iterator_finished"] and isinstance(loader.sampler, Sized):
+            cast(Any, loader)._get_iterator = partial(_first_iterator, loader, state)
         return
     load({})
     # After a whole pass the dataset's part may be of the next epoch already.
     dataset.load_state_dict({} if state["_iterator_finished"] else _counted(state, loader.batch_size or 1))
+
+
+def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
+    """Drops the loader's count if the program has gone on to another epoch, as after a last batch."""
+    del loader._get_iterator
+    own = _parts(state)[0]
+    saved = {it["epoch"] for it in _states_in(own)} - {None}
+    datasets = (it for it in parts_of(loader.dataset) if isinstance(it, Dataset))
+    present = {it.part.epoch for it in datasets if it._cursor.get().has_epoch}
+    if loader.next_iter_state is state and saved and present and saved.isdisjoint(present):
+        loader.next_iter_state = None
+        loader.dataset.load_state_dict(own)
+    return loader._get_iterator()
+
+
+def _states_in(own: object) -> Iterator[dict[str, Any]]:
+    """Those of our datasets, within a wrapper's."""
+    return (it for it in parts_of(own) if isinstance(it, dict) and {"epoch", "start", "tail"} <= it.keys())
 
 
 def _reads_in_order(loader: DataLoader[Any]) -> bool:
@@ -67,8 +88,7 @@ def _is_count_of_an_earlier_pass(state: Mapping[str, Any]) -> bool:
     """Whether it is from just after `set_epoch`. The dataset then says itself that nothing has been read."""
     if state.get("_iterator_finished") or not state.get("_sampler_iter_yielded"):
         return False
-    own = (it for it in parts_of(state["dataset_state"]) if isinstance(it, dict) and "resume_at" in it)
-    return any(it.get("trained") == it["start"] for it in own)
+    return any(it.get("trained") == it["start"] for it in _states_in(state["dataset_state"]))
 
 
 def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
