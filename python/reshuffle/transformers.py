@@ -99,7 +99,7 @@ class ReshufflePosition(TrainerCallback, ExportableState):
     def on_train_begin(self, *_: Any, **objects: Any) -> None:
         self._loader = objects["train_dataloader"]
 
-    def on_train_end(self, _arguments: Any, state: TrainerState, *_: Any, **__: Any) -> None:
+    def on_train_end(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
         self.write_to(state)
 
     def write_to(self, state: TrainerState) -> None:
@@ -143,7 +143,7 @@ class Trainer(transformers.Trainer):
         for callback in self.callback_handler.callbacks:
             if isinstance(callback, ReshufflePosition):
                 callback.write_to(self.state)
-        super().save_state()  # type: ignore[no-untyped-call]
+        super().save_state()
 
     def _inner_training_loop(self, *args: Any, **options: Any) -> Any:
         try:
