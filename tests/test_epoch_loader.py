@@ -1196,6 +1196,23 @@ def test_a_loop_that_calls_next_may_pass_over_all_that_a_resume_left(open_datase
     assert read == order[88:]
 
 
+@pytest.mark.parametrize(("left", "asks"), [(1, True), (2, True), (3, False)])
+def test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step(open_dataset, order, left, asks):
+    loader, loop = resumed_after(13 - left, open_dataset), Loop()
+    for length in left, 13:
+        assert not asks or loader.next_pass_length() == length
+        batches = iter(loader)
+        for _ in range(length):
+            loop.backward(next(batches))
+    assert loop.model.trained_on == order[8 * (13 - left) :]
+
+
+def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
+    loader = resumed_after(12, open_dataset)
+    Loop().backward(next(iter(loader)))
+    assert numbers_in(loader) == order[96:101]
+
+
 def test_a_loop_that_an_exception_stops_at_its_last_batch_has_not_left_its_epoch(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 60)), Loop()
     try:

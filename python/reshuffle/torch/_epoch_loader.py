@@ -104,7 +104,9 @@ class EpochLoader:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
         self._undo_peek_beyond()
         whole = self._most_batches() or len(self)
-        self._provide_for_peeks(current := self._open())
+        current = self._open()
+        current.is_counted = True
+        self._provide_for_peeks(current)
         return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
 
     def __iter__(self) -> Iterator[Any]:

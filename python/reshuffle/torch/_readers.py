@@ -68,6 +68,8 @@ class Pass:
     """Takes a number of those batches. It still holds when the dataset has moved on."""
     generation: int
     """The dataset's, which any later `set_epoch` changes."""
+    is_counted: bool = False
+    """Whether the program has asked for its length."""
 
     @property
     def epoch(self) -> int:
@@ -101,7 +103,13 @@ class Reader:
     @property
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
-        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out
+        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
+
+    @property
+    def _is_worked_through(self) -> bool:
+        """Whether each batch of the pass has had a backward pass. A single one may have been a warm-up's."""
+        has_all = self.taken == len(self.over.turns) and (self.taken > 1 or self.over.is_counted)
+        return has_all and self.pace.passes >= self.taken - len(self.failed)
 
     @property
     def has_left_its_loop(self) -> bool:

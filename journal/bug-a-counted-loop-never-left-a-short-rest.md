@@ -1,0 +1,13 @@
+# A loop that counted its batches never left a short rest
+
+Found by a tester of the loader's fixes. Case: `counted_loop_never_leaves_a_resumed_rest`.
+
+**How it showed.** A resume left two batches of an epoch. The loop took exactly those with `next`, and accumulated their gradients for a step in the next epoch. Each later pass read the two again, and whole epochs were missed with no sign.
+
+**Cause.** A pass of up to three batches, with no step and no `StopIteration`, was taken for a peek.
+
+**Fix.** A pass is over once each of its batches has had a backward pass. For a single batch the program must also have called `next_pass_length`, since a warm-up on `next(iter(loader))` makes the same calls otherwise.
+
+**Cost.** A warm-up with backward passes on exactly the two or three batches that are left now uses them up, as one that asked for more already did. `set_epoch` gives them back.
+
+**Test.** `test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step` in `test_epoch_loader.py`.
