@@ -217,6 +217,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
 - [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
+- [A machine that could never go on held the next launch up](bug-a-leftover-held-a-launch-up.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)
 - [A trial ended a launch that had outlived its head](bug-a-trial-ended-a-headless-launch.md)

@@ -313,6 +313,20 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
     assert_refused_by_all(first, "a later launch of this job has replaced this one")
 
 
+@pytest.mark.parametrize("left", ["a standby", "the head"])
+def test_a_minority_of_an_earlier_launch_is_waited_for_only_if_it_can_take_machines_in(site, corpus, left):
+    first = dict(zip("abc", site.launch("abc", "--masters", 3, "--senders", 3), strict=True))
+    train(list(first.values()), 0, corpus)
+    for host in (moved := "ab" if left == "a standby" else "bc"):
+        first[host].cut_power()
+    site.new_port()
+    if left == "a standby":
+        train(site.launch(moved, "--launch-timeout", "30s"), 1, corpus)
+    else:
+        later = site.launch(moved, "--launch-timeout", "10s", command=["true"])
+        assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):
     *left, moved = first = network.launch("abc", "--evict-after", "5s")
     train(first, 0, corpus)
