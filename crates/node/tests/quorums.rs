@@ -437,6 +437,55 @@ fn workers_that_an_operator_has_removed_elect_no_second_master() {
     assert!(!other.status().leads);
 }
 
+/// `n0` may have gone on alone, and have lost its disk since.
+#[test]
+fn workers_that_have_all_been_removed_elect_no_master_with_a_new_member_that_has_not_caught_up() {
+    for (n0, leads) in [(Voter::default(), false), (caught_up_in(RUN, 1), true)] {
+        let mut other = with_only_new_members(&["n0"]);
+        other.greet_as(RESTARTED, "n0", WORKER, listing_two(n0));
+        other.report_roll_call(&[W0, W1, W2, RESTARTED], silent_standby());
+        other.answer_polls(&[W0, W1, W2, RESTARTED]);
+        assert_eq!(other.status().leads, leads);
+    }
+}
+
+#[test]
+fn workers_that_have_all_been_removed_are_told_when_a_new_member_restarts() {
+    let mut stage = with_only_new_members(&["n0", "n1"]);
+    stage.greet_as(LinkId(20), "n0", WORKER, listing_two(caught_up_in(RUN, 1)));
+    stage.greet_as(RESTARTED, "n1", WORKER, listing_two(Voter::default()));
+    stage.answer_polls(&[W0, W1, W2, LinkId(20), RESTARTED]);
+    assert!(is_caught_up(&stage, RESTARTED) && restarts_told_to(&stage, W0).iter().any(|it| it.0 == "n1"));
+}
+
+/// A master that hears all three voters, in whose place an operator has put these.
+fn with_only_new_members(names: &[&str]) -> Stage {
+    let mut record = record();
+    record.state.roster.members = Membership::new(names.iter().copied()).unwrap();
+    let mut stage = Stage::start(config(3), Some(record), AnyLedger { is_shared: false });
+    (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+    stage
+}
+
+#[test]
+fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered() {
+    for (is_confirmed, call, leads) in
+        [(true, answered(), true), (true, silent_standby(), false), (false, answered(), false)]
+    {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        for &link in &[W0, W1][..1 + usize::from(is_confirmed)] {
+            stage.say(link, &stage.having_saved(link));
+        }
+        assert_eq!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))), is_confirmed);
+        [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+        stage.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+        stage.report_roll_call(&[RESTARTED], call);
+        stage.answer_polls(&[RESTARTED]);
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
 /// A master that knows that only `w0` was kept, and the state in its record.
 fn away_from_the_kept_one() -> (Stage, JobState) {
     let mut stage = left_with_one();
@@ -468,12 +517,24 @@ fn workers_that_are_added_back_elect_no_second_master() {
     }
 }
 
+/// Its record may be an old one, and `w0` have released more since.
+#[test]
+fn not_even_the_only_master_adds_workers_back_unforced_while_it_lacks_the_kept_one() {
+    let (mut stage, _) = away_from_the_kept_one();
+    greet_the_removed(&mut stage, false);
+    stage.answer_polls(&[W1, W2]);
+    stage.say(OPERATOR, &change(&["w1", "w2"], &[], false));
+    assert!(
+        stage.orders_to(OPERATOR).any(|it| matches!(it, Order::Refused(line) if line.contains("--force")))
+    );
+}
+
 #[test]
 fn workers_that_are_added_back_in_place_of_a_lost_one_are_not_overruled_when_it_returns() {
     for has_standbys in [true, false] {
         let (mut stage, mut further) = away_from_the_kept_one();
         greet_the_removed(&mut stage, has_standbys);
-        stage.say(OPERATOR, &change(&["w1", "w2"], &[], has_standbys));
+        stage.say(OPERATOR, &change(&["w1", "w2"], &[], true));
         stage.answer_polls(&[W1, W2]);
         [W1, W2].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
         assert!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))));
@@ -481,6 +542,21 @@ fn workers_that_are_added_back_in_place_of_a_lost_one_are_not_overruled_when_it_
         further.release.as_mut().unwrap().serial = 5;
         stage.greet(W0, "w0", remembering(Some(further), None));
         assert_eq!(stage.status().members.count(), 3);
+    }
+}
+
+#[test]
+fn workers_can_be_added_back_by_force_at_a_standby_that_has_never_led() {
+    let (mut standby, state) = (Stage::new(3, Default::default()), away_from_the_kept_one().1);
+    let voter = listing_two(Voter { promised: Ballot { term: 2, master: 9 }, ..caught_up_in(RUN, 1) });
+    for (link, name) in [(W1, "w1"), (W2, "w2")] {
+        standby.greet_as(link, name, remembering(Some(state.clone()), None), voter.clone());
+    }
+    standby.answer_polls(&[W1, W2]);
+    for force in [false, true] {
+        standby.say(LinkId(30 + u64::from(force)), &change(&["w1", "w2"], &[], force));
+        standby.answer_polls(&[W1, W2]);
+        assert_eq!(standby.status().leads, force);
     }
 }
 
@@ -680,7 +756,7 @@ fn a_majority_of_replaced_processes_does_not_split_the_job() {
     send_heartbeats(&mut near, &[W0], 20);
     near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
     near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
-    near.report_roll_call(&running, RollCall { voided: 0, ..answered() });
+    near.report_roll_call(&running, RollCall { voided: None, ..answered() });
     near.answer_polls(&running);
     assert!(!near.status().leads, "the standby has yet to save it");
     let voided = near.probe(W0, &mut far);
@@ -702,6 +778,20 @@ fn a_majority_of_replaced_processes_does_not_split_the_job() {
     far.greet_as(running[2], "w2", WORKER, voter);
     far.answer_polls(&running[1..]);
     assert!(far.status().leads);
+}
+
+#[test]
+fn one_replaced_process_that_knows_it_keeps_the_others_from_electing_a_blank_standby() {
+    for knowing in [W1, W2] {
+        let mut wiped = Stage::new(3, Default::default());
+        for (link, name) in [(W1, "w1"), (W2, "w2")] {
+            let voided = (link == knowing).then_some((Voided(RUN, 1), None));
+            let voter = listing_two(Voter { voided, ..caught_up_in(RUN, 1) });
+            wiped.greet_as(link, name, remembering(Some(record().state), None), voter);
+        }
+        wiped.answer_polls(&[W1, W2]);
+        assert!(!wiped.status().leads);
+    }
 }
 
 /// The standby sees just what it would if the first master and `w0` had died, and it is there to take over then.
@@ -857,6 +947,50 @@ fn a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that
 }
 
 #[test]
+fn a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does() {
+    let config = MasterConfig { incarnation: 2, ..config(1) };
+    let mut second = Stage::start(config, None, AnyLedger { is_shared: false });
+    let mut first = Stage::new(1, Default::default());
+    second.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    second.report_roll_call(&[W0], RollCall { voided: None, ..answered() });
+    second.answer_polls(&[W0]);
+    assert!(!second.status().leads);
+
+    second.probe(W0, &mut first);
+    assert!(!first.standing_told_to(LinkId(99)).has_heard_of_another, "it lets that one begin");
+    first.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    assert!(first.standing_told_to(W0).has_heard_of_another);
+}
+
+/// With etcd, they may have been removed without their knowing, and etcd have gone back since.
+#[test]
+fn workers_that_have_run_throughout_elect_no_leader_whose_standby_is_further() {
+    let ahead = RollCall { ahead: Some("m1".into()), ..answered() };
+    for (call, leads) in [(None, false), (Some(ahead), false), (Some(silent_standby()), true)] {
+        let mut stage = with_record(true);
+        (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+        if let Some(call) = call {
+            stage.report_roll_call(&[W0, W1, W2], call);
+        }
+        [W0, W1, W2].repeat(4).into_iter().for_each(|link| stage.vote(link));
+        assert_eq!(stage.status().leads, leads);
+    }
+}
+
+#[test]
+fn half_of_the_voters_and_empty_disks_wait_for_a_silent_standby_if_etcd_is_in_doubt() {
+    for is_in_doubt in [false, true] {
+        let record = Record { is_in_doubt, ..record_of(2) };
+        let mut stage = Stage::start(config(2), Some(record), AnyLedger { is_shared: true });
+        stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+        come_as_before(&mut stage, 1, Vec::new());
+        stage.report_roll_call(&[W0, W1], silent_standby());
+        stage.answer_polls(&[W0, W1]);
+        assert_eq!(stage.status().leads, !is_in_doubt);
+    }
+}
+
+#[test]
 fn a_new_job_begins_while_its_standby_is_not_running() {
     assert!(begins_without_the_standby(&mut Stage::new(1, Default::default())));
 }
@@ -995,7 +1129,7 @@ fn a_majority_that_was_replaced_at_an_operators_word_does_not_split_the_job() {
     send_heartbeats(&mut near, &[W0], 20);
     near.greet_as(running[1], "w1", WORKER, listing_two(Voter::default()));
     near.greet_as(running[2], "w2", WORKER, listing_two(Voter::default()));
-    near.report_roll_call(&running, RollCall { masters: 3, voided: 0, ..silent_standby() });
+    near.report_roll_call(&running, RollCall { masters: 3, voided: None, ..silent_standby() });
     near.say(OPERATOR, &change(&[], &[], true));
     near.answer_polls(&running);
     assert!(near.status().leads);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Rules};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
 use reshuffle_node::{
     Exit, Time,
     master::{Master, MasterConfig, Standby},
@@ -91,9 +91,16 @@ pub fn run(args: Args) -> Result<()> {
     let recorded = record.map(|record| record.state.spec);
     let is_recorded =
         |manifest: &Manifest| recorded.as_ref().is_some_and(|it| it.corpus == manifest.digest());
-    let open_manifest = || match Manifest::open(&manifest_path) {
-        Ok(manifest) if is_recorded(&manifest) || args.launch.is_some() => Ok(manifest),
-        _ => match (indexing::index(&corpus.location, &manifest_path, &corpus.index_options()), &recorded) {
+    let open_manifest = || {
+        let at_hand =
+            Manifest::open(&manifest_path).ok().filter(|it| is_recorded(it) || args.launch.is_some());
+        if let Some(manifest) =
+            at_hand.or_else(|| indexing::take_back(&manifest_path, recorded.as_ref()?.corpus))
+        {
+            return Ok(manifest);
+        }
+        let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
+        match (indexing::index(&corpus.location, &manifest_path, &options), &recorded) {
             // The record does not say which release began the job.
             (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
                 Err(error.after_change_of_rules(corpus.selection.rules))
@@ -102,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
                 indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
             }
             (outcome, _) => outcome,
-        },
+        }
     };
     let opened =
         if etcd_urls.is_empty() { open_manifest() } else { network.reject_callers_during(open_manifest)? };
@@ -112,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
             error @ (CorpusError::Changed { .. }
             | CorpusError::NoCorpus { .. }
             | CorpusError::Empty { .. }
+            | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if recorded.is_none() => {
             let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
@@ -176,6 +184,7 @@ fn lead_alone(
             Ok(master) => network.run(&mut advice.to(master, |master| guess.check(master)))?,
             Err(exit) => exit,
         };
+        guess.see_exit(&exit, |_| {})?;
         step_down(&mut network, exit)?;
     }
 }
@@ -225,6 +234,7 @@ fn lead_when_elected(
             Err(exit) => exit,
         };
         drop(lease);
+        guess.see_exit(&exit, |blank| mirror.replace(blank))?;
         step_down(&mut network, exit)?;
     }
 }
