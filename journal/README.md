@@ -223,7 +223,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
-- [Machines counted as having left a launch, which went on with them](bug-machines-that-had-not-left.md)
 - [A machine that could never go on held the next launch up](bug-a-leftover-held-a-launch-up.md)
 - [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
