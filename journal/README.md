@@ -124,6 +124,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
 - [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
 - [Batches that a loop passed over were taken for ones fetched ahead](bug-batches-passed-over.md)
+- [Ordinary wrappers were misjudged at every step](bug-wrappers-that-were-misjudged.md)
 - [A right program could notice that its loader looked at it](bug-a-program-noticed-the-loaders-looks.md)
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)

@@ -17,10 +17,10 @@
 
 **Cause.** A look is not only a read. Before Python 3.13 it writes to the frame's dictionary, which we emptied so as to keep no batch alive. A weak reference pins an array's memory, and a tensor's `shape` may run the program's code.
 
-**Fix.** A look takes only the frame's own names out of that dictionary, and none while a debugger runs. It leaves alone a function that calls `locals`. It refers only to arrays of a batch's shape, calls no override,
+**Fix.** A look takes only the frame's own names out of that dictionary, and none while a debugger runs. It leaves alone a function that calls `locals`. It refers only to arrays that may be a batch's copies, calls no override,
 and skips large containers. No weights are read under a dispatch mode. `torch/_private.py` has each private name with what stands in for it, and keeps `torch.compile` out.
 
-**Cost.** None in speed. An array that has a batch's shape, and is in a caller's variable, still cannot be resized in place or swapped until the pass's second backward pass.
+**Cost.** None in speed. A caller's array of a batch's shape, or a wrapper's tensor, still cannot be resized in place or swapped until the pass's second backward pass.
 Before Python 3.13, a wrapper's batch is not seen in a function that calls `locals`, so the state at its first step may count one that is held.
 Where modules swap their weights, a state from before the first step of an optimizer with copies of them counts the batches that had a backward pass.
 

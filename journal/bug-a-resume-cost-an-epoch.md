@@ -9,7 +9,7 @@ trained for one epoch too few.
 whose gradients wait for the next epoch's step. `set_epoch` with the earlier epoch gives them a pass of their own.
 
 So does a loop that starts at `next_epoch`, since after the last epoch no pass is left for them to lead, and a step after the loop missed them. Such a loop makes the same calls as one that only logs the number, so its source decides:
-the value must start a `range` or a `while`, at once, under a name or by way of a `return`. A name that is assigned again does not count.
+the value must start a `range` or a `while`, at once, under a name, by way of a `return` or as a function's argument (`torch/_source.py`). A name that is assigned again does not count.
 
 At first a loop that had read `next_epoch` on all ranks got such a pass too. But one that only logged it then ran an epoch too few, one that read it on one rank and sent it to the others ran one too many, and
 any other did its work for the end of an epoch twice. Now any other read is only a read, and the ranks have nothing to ask each other.
@@ -23,4 +23,4 @@ It cost an epoch, where this costs less than one step.
 
 **Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`, `test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks`,
 `test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch`, `test_batches_that_took_no_step_lead_the_next_epoch_in_any_loop`, `test_a_step_after_the_last_epoch_gets_the_batches_that_waited_for_it`,
-`test_a_loop_from_the_next_epoch_has_a_pass_for_batches_that_took_no_step`, `test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they`.
+`test_a_loop_may_be_handed_the_next_epoch_as_an_argument`, `test_a_loop_from_the_next_epoch_has_a_pass_for_batches_that_took_no_step`, `test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they`.

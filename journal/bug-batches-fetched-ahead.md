@@ -36,15 +36,21 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 
 | this | looks like |
 |---|---|
-| a first step of a loop that has fetched another batch ahead itself | a step on two gathered batches |
-| a `for` statement that keeps each batch, and trains on it in the next round | one that passes over its first batch, and compares each later one with the one before |
-| a wrapper's batch of which the loop replaces every tensor before the backward pass | a first batch that a generator has filtered out |
-| a loop that calls `next`, passes over its first batch and keeps the one before | one that fetches a batch ahead |
+| a first step on a copy of a held batch, while `enumerate` keeps that batch | a step on a mix of two gathered batches |
+| the steps on a first group that was copied into a list | steps on the last batch, after a filter has dropped the others |
+| a wrapper that keeps only numbers, a future or a merger of its batches | a filter, or one that gathers |
+| a wrapper that begins to fetch ahead in mid-pass | a loop that passes over a batch there |
+| a batch of a group that the loop passes over | one that waits for its turn |
+| a loop that calls `next`, passes over its first batch and reads the one before | one that fetches a batch ahead, to see whether it is at the last |
+| a step on other data while gradients accumulate | a GAN's, which leaves gradients on the other model that no step will use |
 | a wrapper in a loop with no backward pass and no step | a loop with no wrapper |
 | the first three batches of a loop with no backward pass, outside `no_grad` and beside an idle optimizer | a state from before the first gradient |
 
+The last pair was right on the left before this fix, and wrong on the right. No rule serves both: `for batch in loader: save(); train(batch)` and `for batch in loader: extract(batch); save()` are the same at their first `save`.
+An error there would refuse the first of them. The fix stays, since a miss is worse than a repeat of three batches.
+
 A pass with only one or two bursts shows too little of the rate of work, if that varies from batch to batch.
-The opposite answer in the second and third pair was tried, and [put plain loops wrong](bug-batches-passed-over.md). Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
+The opposite answers were tried for wrappers, and [put plain loops wrong](bug-batches-passed-over.md). Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
 and `torch.compile` crashed on it.
 
 ## A peek on one rank

@@ -8,11 +8,12 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
-| `test_a_loops_first_step_leaves_out_a_batch_that_it_has_fetched_ahead_itself`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
-| `test_a_for_statement_may_train_on_the_batch_before`, `test_a_loop_may_replace_all_of_a_batch_that_was_fetched_ahead` | They [look like loops that pass over a batch](bug-batches-fetched-ahead.md#still-open). |
-| `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
+| `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
+| `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
+| `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
+| `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
-| `test_a_loop_may_be_handed_the_next_epoch_as_an_argument` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
+| `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |

@@ -278,6 +278,7 @@ PRIVATE_NAMES = {
     "_current_graph_task_id": torch._C,
     "_len_torch_dispatch_stack": torch._C,
     "DisableTorchFunction": torch._C,
+    "_get_sequence_nr": torch.autograd,
     "_disable_dynamo": torch,
     "_engine_run_backward": torch.autograd,
 }

@@ -503,6 +503,151 @@ def test_accelerate_may_pass_over_batches(dataset, processes):
     assert not loop.wrong_states()
 
 
+def shifted(batch):
+    return {"x": batch["x"][:, None].expand(-1, 3).clone()}
+
+
+def ahead(batches, prepare):
+    held = None
+    for batch in batches:
+        new = prepare(batch)
+        if held:
+            yield held
+        held = new
+    yield held
+
+
+class Stage(Preloading):
+    """Keeps only its copy of a batch."""
+
+    def __init__(self, batches, prepare):
+        super().__init__(map(prepare, batches))
+
+
+def one_by_one(groups):
+    for group in groups:
+        yield from group
+
+
+PIPELINES = {
+    "reshaping": lambda it: ahead(it, shifted),
+    "reshaping object": lambda it: Stage(it, shifted),
+    "two stages": lambda it: ahead(fetch_ahead(map(on_device, it), 1), shifted),
+    "two objects": lambda it: Stage(Stage(it, on_device), on_device),
+    "groups": lambda it: one_by_one(in_groups(it, [4])),
+}
+
+
+def train_through(dataset, pipeline):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for _ in range(EPOCHS):
+        for batch in pipeline(loop.loader):
+            plain(loop, {"x": batch["x"].view(len(batch["x"]), -1)[:, 0]}, 0)
+    return loop
+
+
+@pytest.mark.parametrize("pipeline", PIPELINES.values(), ids=PIPELINES)
+def test_wrappers_may_reshape_follow_each_other_or_fetch_in_groups(dataset, pipeline):
+    assert not train_through(dataset, pipeline).wrong_states()
+
+
+def copied_groups(batches):
+    return one_by_one(in_groups(map(on_device, batches), [4]))
+
+
+def test_a_wrapper_may_copy_whole_groups(dataset):
+    loop = train_through(dataset, copied_groups)
+    del loop.saved[:8]
+    assert not loop.wrong_states()
+
+
+def test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied(dataset):
+    assert not train_through(dataset, copied_groups).wrong_states()
+
+
+def test_a_wrapper_may_hold_a_batch_as_plain_numbers(dataset):
+    def pipeline(batches):
+        return ({"x": torch.tensor(it)} for it in ahead(batches, lambda batch: batch["x"].tolist()))
+
+    assert not train_through(dataset, pipeline).wrong_states()
+
+
+def test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass(dataset):
+    def pipeline(batches):
+        yield next(batches := iter(batches))
+        yield from fetch_ahead(batches, 1)
+
+    assert not train_through(dataset, pipeline).wrong_states()
+
+
+def test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    batch = next(batches := iter(loop.loader))
+    for _ in range(5):
+        before, batch = batch, next(batches)
+        assert before is not batch
+        plain(loop, batch, 0)
+    assert not loop.wrong_states()
+
+
+def test_another_optimizer_may_step_on_other_data_while_gradients_accumulate(dataset):
+    loop, probe = Loop(EpochLoader(DataLoader(dataset, BATCH))), torch.nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(probe.parameters())
+    for number, batch in enumerate(islice(loop.loader, 6)):
+        accumulating(loop, batch, number + 2)
+        probe(torch.ones(1)).backward()
+        optimizer.step()
+        loop.save()
+    assert not loop.wrong_states()
+
+
+def test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for _, batch in enumerate(fetch_ahead(loop.loader, 1)):
+        batch = on_device(batch)
+        plain(loop, batch, 0)
+    assert not loop.wrong_states()
+
+
+def test_later_steps_leave_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for _, batch in enumerate(ahead(loop.loader, shifted)):
+        batch = {"x": batch["x"][:, 0].clone()}
+        plain(loop, batch, 0)
+    del loop.saved[:3]
+    assert not loop.wrong_states()
+
+
+def test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups(dataset):
+    def run(loader, train):
+        for_statement(loader, train, PIPELINES["groups"])
+
+    assert not wrong_states(dataset, run, plain, (1, 5))
+
+
+def test_a_forward_pass_may_come_before_the_next_batch_is_fetched_and_read(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    batch = next(batches := iter(loop.loader))
+    for _ in range(5):
+        loss, _before, batch = loop.loss(batch), batch, next(batches)
+        assert len(batch["x"]) == BATCH
+        loss.backward()
+        loop.step()
+    del loop.saved[0]
+    assert not loop.wrong_states()
+
+
+def test_a_compiled_step_is_not_on_the_next_batch_of_a_first_group(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    step = torch.compile(lambda: loop.optimizer.step(), backend="eager")
+    for batch in islice(PIPELINES["groups"](loop.loader), 4):
+        loop.note_update()
+        loop.loss(batch).backward()
+        step()
+    loop.note_update()
+    assert not loop.wrong_states()
+
+
 def test_a_for_statement_may_train_on_the_batch_before(dataset):
     loop, before = Loop(EpochLoader(DataLoader(dataset, BATCH))), None
     for batch in loop.loader:
@@ -542,6 +687,15 @@ def starts_from_a_helper(loader):
         epoch += 1
 
 
+def hands_on_a_name(loader):
+    class Trainer:
+        def fit(self, epochs, first=0):
+            return [batch for _ in range(first, epochs) for batch in loader]
+
+    start = loader.next_epoch
+    return Trainer().fit(1, first=start)
+
+
 def resumed_with_waiting_batches(dataset):
     """A loader whose state has left epoch 0 with its last two batches waiting for a step."""
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
@@ -551,7 +705,9 @@ def resumed_with_waiting_batches(dataset):
     return loop.loader
 
 
-@pytest.mark.parametrize("program", [starts_a_range, starts_a_while_statement, starts_from_a_helper])
+@pytest.mark.parametrize(
+    "program", [starts_a_range, starts_a_while_statement, starts_from_a_helper, hands_on_a_name]
+)
 def test_a_loop_from_the_next_epoch_has_a_pass_for_batches_that_took_no_step(dataset, program):
     assert len(list(program(resumed_with_waiting_batches(dataset)))) == 2
 
@@ -562,6 +718,21 @@ def test_a_loop_may_be_handed_the_next_epoch_as_an_argument(dataset):
 
     loader = resumed_with_waiting_batches(dataset)
     assert len(passes(loader.next_epoch)) == 2
+
+
+def test_a_loop_may_compute_its_start_from_the_next_epoch(dataset):
+    loader = resumed_with_waiting_batches(dataset)
+    settings = {"first": loader.next_epoch}
+    assert len([batch for _ in range(settings["first"], 1) for batch in loader]) == 2
+
+
+def test_a_function_may_be_handed_the_next_epoch_only_to_log_it(dataset):
+    def report(epochs, first):
+        return [first for _ in range(epochs, 2)]
+
+    loader = resumed_with_waiting_batches(dataset)
+    assert report(1, loader.next_epoch) == [1]
+    assert loader.next_pass_length() == 2 + 13
 
 
 def test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they(dataset):

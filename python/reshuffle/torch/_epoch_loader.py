@@ -18,10 +18,11 @@ from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer, is_read_by, is_start_of_a_loop
+from reshuffle.torch._loader import Consumer, current_consumer, is_read_by
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
+from reshuffle.torch._source import is_start_of_a_loop
 from reshuffle.torch._steps import last_optimizer
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.

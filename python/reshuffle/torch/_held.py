@@ -1,73 +1,87 @@
 """Whether the batches that a loop has fetched and not worked on are held for later, or were passed over.
 
-A batch that is held lives on, itself or as a copy that the fetching code has made. One that was passed over
-is gone. See journal/bug-batches-fetched-ahead.md.
+A batch that is held lives on, itself or as a copy, or is handed on to other code. One that was passed over
+is dropped by the code that had it. See journal/bug-batches-fetched-ahead.md.
 """
 
-import dis
-import functools
-import gc
-import inspect
+import math
 import sys
 import weakref
 from collections import deque
 from collections.abc import Iterable
-from contextlib import suppress
 from itertools import islice
-from types import CodeType, FrameType, FunctionType, GeneratorType, ModuleType
-from typing import Any, NamedTuple
+from types import CodeType
+from typing import Any
 
 import torch
-from torch.utils.data import DataLoader, Dataset
 
-from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer, is_in_a_debugger
-from reshuffle.torch._private import uncompiled, without_overrides
+from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer
+from reshuffle.torch._private import count_nodes, uncompiled
+from reshuffle.torch._variables import Array, Opaque, as_array, parts_of, read_since, variables_of
 
-# How far to look for copies: up the stack, and among the objects that a frame refers to.
-FRAMES = 6
-OBJECTS = 1000
+# How far up the stack to look for copies.
+FRAMES = 8
 # A longer first burst is followed only this far back.
 MOST_HELD = 64
-CONTAINERS: tuple[Any, ...] = (list, tuple, deque, dict, set, frozenset)
-NOT_LOOKED_INTO = (
-    *(type, ModuleType, FunctionType, FrameType, GeneratorType),
-    *(torch.Tensor, torch.nn.Module, torch.optim.Optimizer, Dataset, DataLoader),
-)
 
 
-class Array(NamedTuple):
-    value: Any
-    shape: tuple[int, ...]
-    version: tuple[int, int]
-    """Its `id`, and how often it has been written to."""
-    has_gradient: bool
-
-
-class Batch:
-    """Refers to a batch without keeping its tensors alive."""
+class Batch(Opaque):
+    """Refers to a batch and its copies without keeping them alive."""
 
     def __init__(self, batch: object) -> None:
-        parts = _parts([batch])
-        arrays = [array for it in parts if (array := _array(it))]
-        self.arrays = [weakref.ref(it.value) for it in arrays]
+        parts = parts_of([batch])
+        arrays = [array for it in parts if (array := as_array(it))]
         self.shapes = {it.shape for it in arrays}
-        texts = (it for it in parts if type(it) in (str, bytes) and not self.arrays)
+        self.sizes = {shape[0] for shape in self.shapes if shape}
+        self.nodes = count_nodes()
         self.containers = (list, tuple, dict, type(batch))
         self.had_by: set[Consumer] = set()
-        """The code that had it in a variable, as the next was fetched."""
-        self._text = max(texts, key=len, default=None)
+        """The code that had it at the latest fetch."""
+        self.frames: set[int] = set()
+        """The same by `id`, since two wrappers may have one code."""
+        self.depth = -1
+        """How far up the stack it had come by then."""
+        self._arrays: list[weakref.ref[Any]] = []
+        self._dropped_by: deque[tuple[Consumer, int]] = deque(maxlen=1)
+        self._text = max(
+            (it for it in parts if type(it) in (str, bytes) and not arrays), key=len, default=None
+        )
+        self.follow(arrays)
+
+    def follow(self, arrays: Iterable[Array]) -> None:
+        dropped_by = self._dropped_by
+
+        def note_drop(_: object) -> None:
+            if frame := sys._getframe().f_back:
+                dropped_by.append((consumer_at(frame), id(frame)))
+
+        self._arrays += [weakref.ref(it.value, note_drop) for it in arrays]
 
     def is_alive(self) -> bool:
-        if self.arrays:
-            return any(it() is not None for it in self.arrays)
+        if self._arrays:
+            return any(it() is not None for it in self._arrays)
         return self._text is None or sys.getrefcount(self._text) > 2
 
     def is_among(self, parts: Iterable[object]) -> bool:
-        own = {id(it()) for it in self.arrays} | {id(self._text)}
-        return any(id(it) in own and it is not None for it in parts)
+        own = {id(it()) for it in self._arrays} | {id(self._text)}
+        return not (own - {id(None)}).isdisjoint(map(id, parts))
+
+    def was_had_by(self, codes: set[CodeType | None]) -> bool:
+        return any(it.code in codes for it in self.had_by)
+
+    def handed_on_to(self) -> Consumer | None:
+        """The code that has got it since the latest fetch, and has dropped it, as for a copy."""
+        if not (self.had_by and self._dropped_by) or self.is_alive():
+            return None
+        last, frame = self._dropped_by[0]
+        # A `for` statement drops what `enumerate` and the like have kept.
+        return None if last.is_for_statement or frame in self.frames else last
+
+    def may_be_held(self) -> bool:
+        return self.is_alive() or self.handed_on_to() is not None
 
 
-class Held:
+class Held(Opaque):
     """Judges one stream of batches, as the work on each of its first two bursts of fetches begins.
 
     Unless it finds that batches are held, the loop is taken to be done with each one before it fetches more.
@@ -75,19 +89,24 @@ class Held:
 
     def __init__(self, earlier: "Held | None" = None) -> None:
         self.is_holding = False
-        self.is_behind = False
-        """Whether the latest work on the first burst was evidently not on its last batch."""
+        self.ahead: int | None = None
+        """How many batches of the first burst lie beyond the one last worked on, if that is evident."""
+        self.ahead_at_step: int | None = None
         self.alive = 0
-        """How many of the latest batches lived, as work on the latest burst began. 0 if it is not known."""
+        """How many of the latest batches were held, as work on the latest burst began. 0 if not known."""
         self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
+        self._is_in_groups: bool = bool(earlier and earlier._is_in_groups)
+        self._may_be_wrapped = True
         self._bursts_left: int = 2
-        self._burst = 0
+        self._burst = self._first_burst = 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
         self._consumer = Consumer(None, False)
+        # What the callers had at the latest fetch.
         self._arrays: dict[tuple[int, int], weakref.ref[Any]] = {}
+        self._offsets: dict[CodeType, int] = {}
 
     def may_hold(self) -> bool:
-        return len(self._batches) > 1 and self._batches[-2].is_alive()
+        return len(self._batches) > 1 and self._batches[-2].may_be_held()
 
     @uncompiled
     def add(self, batch: object) -> None:
@@ -100,122 +119,152 @@ class Held:
             self._look_at_callers(new)
         self._batches.append(new)
 
-    def see_work(self, *, is_open: bool, steps: int) -> None:
-        """Call it before a backward pass, which frees its batch. There were `steps` on earlier bursts."""
-        burst, self._burst, is_first = self._burst, 0, self._bursts_left == 2
-        if not burst:
-            self.is_behind = self.is_behind and self._bursts_left == 1 and self._is_at_an_earlier_one()
-            return
-        self._bursts_left -= 1
-        alive = [it.is_alive() for it in reversed(self._batches)][1:]
-        self.alive = 1 + alive.index(False) if False in alive else 0
-        at_work = {it.f_code for it in callers()} if is_open and self.may_hold() else set()
-        have_had = [it for it in self._batches[-2].had_by if it.code in at_work] if at_work else []
-        # A `for` statement is done with each batch that it gets, even if it keeps it.
-        if not self.may_hold() or (is_first and any(it.is_loop for it in have_had)):
-            self.is_holding, self._bursts_left = False, 0
-        elif is_first:
-            has_fetched_itself = bool(have_had) or self._consumer.code in at_work
-            self.is_behind = not has_fetched_itself and self._is_at_an_earlier_one()
-            self.is_holding = self.is_behind or self._was_holding
-        else:
-            # Not so a loop that keeps every batch, nor one that gathers several for a single step.
-            self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
+    @uncompiled
+    def see_work(self, *, is_open: bool, is_step: bool, passes: int, steps: int) -> None:
+        """Call it before a backward pass, which frees its batch. The counts are those of earlier bursts."""
+        burst, self._burst = self._burst, 0
+        if burst:
+            self._bursts_left -= 1
+            alive = [it.may_be_held() for it in reversed(self._batches)][1:]
+            self.alive = 1 + alive.index(False) if False in alive else 0
+            if self._bursts_left:
+                self._judge_first(burst, is_open)
+            else:
+                self._judge_second(burst, passes, steps)
+        elif self.ahead and self._bursts_left == 1 and not is_step:
+            self.ahead = self._count_ahead()
+        # A compiled step is seen only later, when the loop may have its next batch.
+        if is_step:
+            self.ahead_at_step = self.ahead
         if not self._bursts_left:
             self._batches.clear()
             self._arrays.clear()
 
+    def _judge_first(self, burst: int, is_open: bool) -> None:
+        self._first_burst, self._may_be_wrapped = burst, self.may_hold() and self._is_wrapped()
+        if self._is_in_groups and burst > 1:
+            self.is_holding, self.alive, self._bursts_left = True, 0, 0
+        elif not self.may_hold():
+            self._bursts_left = int(burst > 1)
+            self._batches.clear()
+        elif ahead := self._count_ahead():
+            self.is_holding, self.ahead = True, ahead
+        elif is_open and self._only_keeps_the_one_before():
+            self._bursts_left = 0
+        else:
+            self.is_holding = self._was_holding
+
+    def _judge_second(self, burst: int, passes: int, steps: int) -> None:
+        # Copies in a list that is still being made cannot be seen, but the work on each can.
+        if steps > 1 and burst == self._first_burst and burst in (passes, steps) and not self.is_holding:
+            self.is_holding, self._is_in_groups, self.alive = True, True, 0
+        elif self.may_hold():
+            # Not so a loop that keeps every batch, nor one that gathers several for a single step.
+            self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
+        else:
+            self.is_holding = False
+
     def _look_at_callers(self, new: Batch) -> None:
-        """Any array that has the latest batch's shape, and was made or written to since, may be a copy."""
-        frames = islice(callers(), 1 if self._consumer.is_loop else FRAMES)
-        variables = [(consumer_at(it), _variables(it)) for it in frames]
-        parts = [part for _, values in variables for part in _parts(values)]
-        arrays = [array for it in parts if (array := _array(it)) and not array.has_gradient]
-        # No more than are needed: an array with a weak reference cannot be resized or swapped.
-        alike = {it.version: weakref.ref(it.value) for it in arrays if it.shape in new.shapes}
-        before, self._arrays = self._arrays, alike
-        if not self._batches:
-            return
-        latest = self._batches[-1]
-        for value, shape, version, _ in arrays:
-            if shape in latest.shapes and not (version in before and before[version]() is value):
-                latest.arrays.append(weakref.ref(value))
-        kinds = (object,) if self._consumer.is_loop else latest.containers
-        latest.had_by = {it for it, values in variables if latest.is_among(_parts(values, kinds))}
+        """An array that is like a batch, and was made or written to since the last fetch, may be a copy."""
+        before, self._arrays, self._offsets = self._arrays, {}, {}
+        # In a loop with no work, no more are needed than show whether the one before the latest is held.
+        batches = [it for it in self._batches if it.had_by or it is self._batches[-1] or it.is_alive()]
+        handed_on = [it for it in batches[:-1] if it.handed_on_to()]
+        depths = {it: it.depth for it in batches}
+        for batch in batches:
+            batch.had_by, batch.frames = set(), set()
+        seen: set[int] = set()
+        for depth, frame in enumerate(islice(callers(), 1 if self._consumer.is_loop else FRAMES)):
+            consumer, values = consumer_at(frame), variables_of(frame).values()
+            parts = [it for it in parts_of(values) if id(it) not in seen]
+            seen.update(map(id, parts))
+            self._offsets.setdefault(frame.f_code, frame.f_lasti)
+            arrays = [array for it in parts if (array := as_array(it)) and not array.has_gradient]
+            # No more than are needed: an array with a weak reference cannot be resized or swapped.
+            self._arrays |= {it.version: weakref.ref(it.value) for it in self._like(new, arrays, consumer)}
+            if not batches:
+                continue
+            fresh = [it for it in arrays if not (it.version in before and before[it.version]() is it.value)]
+            here = [it for it in batches if it.is_among(it.value for it in arrays)]
+            # A wrapper further up copies a batch that has come to it since, and which it may have dropped.
+            sources = [it for it in here if depths[it] < depth] or [
+                it for it in handed_on if it.depth < depth
+            ]
+            source = (sources or batches)[-1]
+            source.follow(it for it in self._like(source, fresh, consumer) if not _is_of(batches, it))
+            own = parts_of(values, batches[-1].containers)
+            for batch in batches:
+                if is_here := batch.is_among(parts):
+                    batch.depth = depth
+                if is_here or batch.is_among(own):
+                    batch.had_by.add(consumer)
+                    batch.frames.add(id(frame))
 
-    def _is_at_an_earlier_one(self) -> bool:
-        """Whether the code at work has not the latest batch, but one that it got after a later fetch."""
-        *batches, latest = self._batches
-        at_work = {it.f_code for it in callers()}
-        earlier = (batch for batch in batches if not any(it.code in at_work for it in batch.had_by))
-        parts = _parts((value for it in callers() for value in _variables(it)), latest.containers)
-        return any(it.is_among(parts) for it in earlier) and not latest.is_among(parts)
+    def _like(self, batch: Batch, arrays: list[Array], holder: Consumer) -> list[Array]:
+        """A wrapper may give its tensors another shape. So does a loop, whose results are no copies."""
+        is_wrapper = not holder.is_loop and (self._may_be_wrapped or self.is_holding)
+        counts = set(map(math.prod, batch.shapes))
 
+        def is_reshaped(it: Array) -> bool:
+            is_near = holder.is_generator or math.prod(it.shape) in counts or batch.sizes & set(it.shape[:2])
+            return bool(is_near) and issubclass(type(it.value), torch.Tensor)
 
-def _array(it: Any) -> Array | None:
-    """None for any other object, and for one that will not tell its shape."""
-    is_tensor = issubclass(type(it), torch.Tensor)
-    if not (is_tensor or type(it).__name__ == "ndarray"):
-        return None
-    # Not any exception, since a signal's handler may raise one.
-    with suppress(AttributeError, RuntimeError, TypeError), without_overrides():
-        if is_tensor and (it.is_nested or torch.nn.parameter.is_lazy(it) or not it.ndim):
+        return [it for it in arrays if it.shape in batch.shapes or (is_wrapper and is_reshaped(it))]
+
+    def _count_ahead(self) -> int | None:
+        """How many batches have been fetched after the newest that the code at work uses, if that shows."""
+        batches, at_work, kinds = list(reversed(self._batches)), _at_work(), self._batches[-1].containers
+        own = parts_of((it for frame in callers() for it in variables_of(frame).values()), kinds)
+        # A loop may hold its next batch itself, in a variable that it has yet to read.
+        if batches[0].is_among(own):
+            ahead = _first_among(batches, parts_of(self._read_since_fetch()))
+            return 1 if ahead is None else ahead
+        if not self._is_wrapped():
             return None
-        shape = tuple(it.shape)
-        if type(it).__weakrefoffset__ and all(type(size) is int for size in shape):
-            writes = it._version if is_tensor and not it.is_inference() else 0
-            return Array(it, shape, (id(it), writes), is_tensor and it.requires_grad)
-    return None
+        sizes = {array.shape[0] for it in own if (array := as_array(it)) and array.shape}
+        for ahead, batch in enumerate(batches):
+            if batch.was_had_by(at_work):
+                continue
+            if batch.is_among(own):
+                return _first_among(batches, parts_of(self._read_since_fetch(), kinds)) or ahead
+            # It has put a copy in the batch's place.
+            last = batch.handed_on_to()
+            if last and last.code in at_work and batch.sizes & sizes:
+                return ahead
+        return None
+
+    def _is_wrapped(self) -> bool:
+        """Whether other code than that at work has fetched the latest batch, and had the one before."""
+        at_work = _at_work()
+        return self._consumer.code not in at_work and not self._batches[-2].was_had_by(at_work)
+
+    def _only_keeps_the_one_before(self) -> bool:
+        """Whether the loop had that batch before it fetched the latest, and is done with it."""
+        before, latest, at_work = self._batches[-2], self._batches[-1], _at_work()
+        holders = [it for it in before.had_by if it.code in at_work]
+        if not holders or any(it.is_loop for it in holders):
+            return bool(holders)
+        if latest.nodes != before.nodes:
+            return False  # its forward pass may have come before the fetch
+        read = self._read_since_fetch()
+        return latest.is_among(parts_of(read, latest.containers)) and not before.is_among(parts_of(read))
+
+    def _read_since_fetch(self) -> list[object]:
+        read: list[object] = []
+        for frame in callers():
+            offset = self._offsets.get(frame.f_code)
+            read += variables_of(frame).values() if offset is None else read_since(frame, offset)
+        return read
 
 
-def _parts(roots: Iterable[object], only: tuple[type, ...] = (object,)) -> list[Any]:
-    """These and what they refer to, nearest first. It never calls their code."""
-    found = list(roots)
-    seen = set(map(id, found))
-    for part in found:
-        if len(found) > OBJECTS:
-            break
-        kind = type(part)
-        if issubclass(kind, NOT_LOOKED_INTO) or not any(type.__subclasscheck__(it, kind) for it in only):
-            continue
-        if kind is not dict or "__name__" not in part:  # type: ignore[operator]
-            for other in _referents(part):
-                if id(other) not in seen:
-                    seen.add(id(other))
-                    found.append(other)
-    return found
+def _at_work() -> set[CodeType | None]:
+    return {it.f_code for it in callers()}
 
 
-def _referents(part: Any) -> list[object]:
-    """Of a long list only the end, where a batch would have been put. Of another large container, nothing."""
-    for kind in CONTAINERS:
-        if issubclass(type(part), kind) and kind.__len__(part) > MOST_HELD:
-            if kind in (list, tuple):
-                return list(kind.__getitem__(part, slice(-MOST_HELD, None)))
-            if kind.__len__(part) > OBJECTS:
-                return []
-    return gc.get_referents(part)[-MOST_HELD:]
+def _first_among(batches: list[Batch], parts: list[object]) -> int | None:
+    return next((index for index, it in enumerate(batches) if it.is_among(parts)), None)
 
 
-def _variables(frame: FrameType) -> list[object]:
-    code = frame.f_code
-    if not code.co_flags & inspect.CO_OPTIMIZED:
-        return list(dict.values(frame.f_locals)) if isinstance(frame.f_locals, dict) else []
-    if sys.version_info >= (3, 13):
-        return list(frame.f_locals.values())
-    # Before Python 3.13 a look writes to the dictionary that `locals()` gives, and the frame keeps that.
-    if "locals" in code.co_names and _calls_locals(code):
-        return []
-    variables = frame.f_locals
-    values = list(variables.values())
-    # A debugger may have it too, and would take a name that is missing for a variable to delete.
-    if sys.getrefcount(variables) <= 3 and not is_in_a_debugger():
-        for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
-            variables.pop(name, None)
-    return values
-
-
-@functools.lru_cache
-def _calls_locals(code: CodeType) -> bool:
-    """Itself, and not in an `assert` that pytest has rewritten."""
-    return any((it.opname, it.argval) == ("LOAD_GLOBAL", "locals") for it in dis.get_instructions(code))
+def _is_of(batches: list[Batch], array: Array) -> bool:
+    """Whether it is known as one of them, and has not been filled anew."""
+    return not array.version[1] and any(it.is_among([array.value]) for it in batches)

@@ -9,11 +9,9 @@ import dis
 import gc
 import inspect
 import itertools
-import linecache
 import math
 import operator
 import os
-import re
 import sys
 import threading
 import traceback
@@ -201,29 +199,6 @@ def is_read_by(package: str) -> bool:
 def current_place() -> int:
     """The same number whenever the program is at the same instruction, by way of the same calls."""
     return hash(tuple((it.f_code, it.f_lineno) for it in callers()))
-
-
-def is_start_of_a_loop(attribute: str) -> bool:
-    """Whether the program is reading this attribute to start a `range` or a `while`, as its source shows.
-
-    It may first return the value, or give it a name.
-    """
-    value = rf"[\w.]+\.{attribute}"
-    for frame in callers():
-        lines = linecache.getlines(frame.f_code.co_filename, frame.f_globals)
-        line = "".join(lines[frame.f_lineno - 1 : frame.f_lineno]).partition("#")[0].strip()
-        if re.fullmatch(f"return {value}", line):
-            value = r"[\w.]+\(.*\)"
-            continue
-        if named := re.fullmatch(rf"([\w.]+) *= *{value}", line):
-            value = re.escape(named[1])
-            last = max(number or 0 for *_, number in frame.f_code.co_lines())
-            rest = "".join(lines[frame.f_lineno : last])
-            if re.search(rf"^\s*{value} *= ", rest, re.MULTILINE):
-                return False  # as when one rank reads it, and sends it to the others
-            line = "".join(lines) if "." in named[1] else rest
-        return bool(re.search(rf"range\(\s*{value} *,|while {value} *<", line))
-    return False
 
 
 def current_consumer() -> Consumer:

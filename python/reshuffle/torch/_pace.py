@@ -67,6 +67,8 @@ class Pace:
             self.used = self.taken
         elif self._bursts:
             self.used = max(self.used, self.taken - self._held(is_closed))
+        elif self.passes and (ahead := self.held.ahead_at_step if rounds else self.held.ahead) is not None:
+            self.used = max(self.used, self._passed_over + self._first_burst - ahead)
         else:
             self.used = max(self.used, self._passed_over + self._used_at_first(is_closed, is_one_step))
 
@@ -84,7 +86,7 @@ class Pace:
 
     def _end_burst(self, is_at_end: bool) -> None:
         burst = self.taken - self._taken_before
-        if self.held.is_holding and self.held.alive:
+        if self.held.alive if self.held.is_holding else (self.held.alive > 1 and not self.has_worked):
             # Those that are gone with no work were passed over.
             burst = max(min(burst, burst + self.held.alive - (self.taken - self.used)), 1)
         # In a pass of only two bursts, one batch is what a wrapper would fetch.
@@ -115,7 +117,7 @@ class Pace:
     def _used_at_first(self, is_closed: bool, is_one_step: bool) -> int:
         """With no second burst to go by, errs towards training on a batch again."""
         taken = self.taken - self._passed_over
-        has_gathered = self.passes == taken and self.rounds <= 1 and is_one_step and not self.held.is_behind
+        has_gathered = self.passes == taken and self.rounds <= 1 and is_one_step
         if self._first_burst == 1 or not self.passes or has_gathered:
             return taken
         if not is_closed:

@@ -1,6 +1,7 @@
 """The private names of PyTorch by which a loader follows training. It may lack any of them."""
 
 import functools
+import itertools
 import sys
 from collections.abc import Callable, Iterable
 from contextlib import nullcontext
@@ -14,6 +15,8 @@ T = TypeVar("T")
 without_overrides: Callable[[], Any] = getattr(torch._C, "DisableTorchFunction", nullcontext)
 _graph_task: Callable[[], int] = getattr(torch._C, "_current_graph_task_id", lambda: -1)
 _dispatch_modes: Callable[[], int] = getattr(torch._C, "_len_torch_dispatch_stack", lambda: 0)
+count_nodes: Callable[[], int] = getattr(torch.autograd, "_get_sequence_nr", itertools.count().__next__)
+"""Rises with each forward pass on this thread that a backward pass could follow."""
 # The public one imports the compiler at once, which takes seconds.
 _disable: Callable[..., Any] = getattr(torch, "_disable_dynamo", torch.compiler.disable)
 

@@ -153,10 +153,13 @@ class Readers:
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
 
-    def see_work(self, losses: Iterable[Any]) -> None:
+    def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
-            reader.pace.held.see_work(is_open=reader.is_open, steps=reader.pace.rounds)
-        if self._first_step:
+            pace = reader.pace
+            pace.held.see_work(
+                is_open=reader.is_open, is_step=losses is None, passes=pace.passes, steps=pace.rounds
+            )
+        if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
     def expect_steps(self) -> None:

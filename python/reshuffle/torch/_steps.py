@@ -39,8 +39,8 @@ class Work(NamedTuple):
 
 
 class Observer(Protocol):
-    def see_work(self, losses: Iterable[Any]) -> None:
-        """Called after a step, and before a backward pass. The `losses` are about to give gradients."""
+    def see_work(self, losses: Iterable[Any] | None) -> None:
+        """Called after a step, with None, and before a backward pass. Its `losses` will give gradients."""
 
 
 class StepWatch:
@@ -109,7 +109,7 @@ class StepWatch:
             self._updates += self.passes > self._passes_at_step
             self._passes_at_step = self.passes
             for observer in list(self.observers):
-                observer.see_work(())
+                observer.see_work(None)
 
 
 def _is_capturing() -> bool:

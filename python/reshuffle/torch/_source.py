@@ -1,0 +1,64 @@
+"""Tells from a program's source whether a value starts a loop. See journal/bug-a-resume-cost-an-epoch.md."""
+
+import ast
+import inspect
+import linecache
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from types import FrameType, FunctionType
+
+from reshuffle.torch._loader import callers
+
+
+def is_start_of_a_loop(attribute: str) -> bool:
+    """Whether the program is reading this attribute to start a `range` or a `while`.
+
+    It may first return the value, give it a name, or pass it to a function.
+    """
+    value = rf"[\w.]+\.{attribute}"
+    for frame in callers():
+        lines, number = linecache.getlines(frame.f_code.co_filename, frame.f_globals), frame.f_lineno
+        line = "".join(lines[number - 1 : number]).partition("#")[0].strip()
+        if re.fullmatch(f"return {value}", line):
+            value = r"[\w.]+\(.*\)"
+            continue
+        uses = [(value, line), *_parameters(value, frame, lines, range(number, number + 1))]
+        if named := re.fullmatch(rf"([\w.]+) *= *{value}", line):
+            name, last = re.escape(named[1]), max(it or 0 for *_, it in frame.f_code.co_lines())
+            if _is_assigned(name, rest := "".join(lines[number:last])):
+                return False  # as when one rank reads it, and sends it to the others
+            uses += [(name, "".join(lines) if "." in named[1] else rest)]
+            uses += _parameters(name, frame, lines, range(number + 1, last + 1))
+        return any(re.search(rf"range\(\s*{it} *,|while {it} *<", source) for it, source in uses)
+    return False
+
+
+def _is_assigned(name: str, source: str) -> bool:
+    return bool(re.search(rf"^\s*{name} *= ", source, re.MULTILINE))
+
+
+def _parameters(value: str, frame: FrameType, lines: list[str], within: range) -> Iterator[tuple[str, str]]:
+    """Each parameter that the value is given for in those lines, with its function's source."""
+    with suppress(SyntaxError, ValueError, OSError, RecursionError):
+        nodes = list(ast.walk(ast.parse("".join(lines))))
+        for call in (it for it in nodes if isinstance(it, ast.Call)):
+            given = [*enumerate(call.args), *((it.arg, it.value) for it in call.keywords)]
+            for key in (
+                key for key, it in given if it.lineno in within and re.fullmatch(value, ast.unparse(it))
+            ):
+                for function in _functions(ast.unparse(call.func).rpartition(".")[2], nodes, frame):
+                    names = [
+                        it.arg for it in function.args.posonlyargs + function.args.args if it.arg != "self"
+                    ]
+                    name = "".join(names[key : key + 1]) if isinstance(key, int) else key
+                    if name and not _is_assigned(name, source := ast.unparse(function)):
+                        yield name, source
+
+
+def _functions(name: str, nodes: list[ast.AST], frame: FrameType) -> list[ast.FunctionDef]:
+    """Those of that name in the frame's file, or else the one that it has imported."""
+    found = [it for it in nodes if isinstance(it, ast.FunctionDef) and it.name == name]
+    if not found and type(imported := frame.f_globals.get(name)) is FunctionType:
+        return [it for it in ast.parse(inspect.getsource(imported)).body if isinstance(it, ast.FunctionDef)]
+    return found
