@@ -501,6 +501,23 @@ def test_lightning_goes_on_with_an_epoch_that_a_stop_cut_short(lightning_parts, 
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("between", ["another validates", "another fits", "other data"])
+def test_lightning_saves_the_position_of_the_trainer_that_saves(lightning_parts, order, tmp_path, between):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=17), make_module(), make_module(), make_data()
+    trainer.fit(module, data)
+    if between == "another validates":
+        make_trainer().validate(module, data, verbose=False)
+    elif between == "another fits":
+        make_trainer(max_steps=2).fit(make_module(), data)
+    else:
+        trainer.validate(module, make_data(), verbose=False)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_another_fit_goes_on_also_with_a_new_data_module(lightning_parts, order):
     make_trainer, make_module, make_data = lightning_parts
     trainer, module, first = make_trainer(), make_module(), make_data()
@@ -585,6 +602,31 @@ def test_the_hugging_face_trainer_trains_whole_epochs_after_a_short_rest(open_da
     saved = {"checkpoint": tmp_path / "checkpoint-9", "save_strategy": "no"}
     assert train(10, largest_batch=9, auto_find_batch_size=True, **saved) == order[90:]
     assert train(20, dataloader_drop_last=True, ignore_data_skip=True, **saved) == order[101:201]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, order, tmp_path, is_interrupted):
+    from transformers import TrainerCallback, TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Stop(TrainerCallback):
+        def on_step_end(self, _arguments, state, control, **_):
+            control.should_training_stop = state.global_step == 17
+            if control.should_training_stop and is_interrupted:
+                raise InterruptedError
+
+    def train(checkpoint=None, **options):
+        arguments = TrainingArguments(tmp_path, use_cpu=True, num_train_epochs=EPOCHS, save_steps=12)
+        trainer = Trainer(Model(), arguments, train_dataset=open_dataset(), **options)
+        with suppress(InterruptedError):
+            trainer.train(checkpoint)
+        trainer.save_model()
+        trainer.save_state()
+        return trainer.model.trained_on
+
+    assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
 
 
 def resumed_after(batches, open_dataset):
@@ -936,6 +978,20 @@ def test_a_resume_may_have_only_a_bad_batch_left(open_dataset, order):
     assert loop.stepped_on == [it for batch in good_batches(order, bad).values() for it in batch]
 
 
+@pytest.mark.parametrize("steps", [False, True])
+def test_a_loop_that_counts_its_batches_may_pass_over_the_last(open_dataset, order, steps):
+    bad, read = {order[100]}, []
+    loader, loop = EpochLoader(loader_that_raises(open_dataset(), bad)), Loop()
+    for _ in range(EPOCHS):
+        batches = iter(loader)
+        for _ in range(len(loader)):
+            with suppress(OSError):
+                read.append(next(batches))
+                if steps:
+                    loop.train(read[-1])
+    assert numbers_in(read) == [it for batch in good_batches(order, bad).values() for it in batch]
+
+
 def test_a_pass_that_was_interrupted_does_not_seem_to_be_over(open_dataset, order):
     batches = iter(EpochLoader(loader_that_raises(open_dataset(), {order[0]}, KeyboardInterrupt)))
     with pytest.raises(KeyboardInterrupt):
@@ -1138,6 +1194,23 @@ def test_a_loop_that_calls_next_may_pass_over_all_that_a_resume_left(open_datase
         while batch := next(batches, None):
             read += batch["x"].tolist()
     assert read == order[88:]
+
+
+@pytest.mark.parametrize(("left", "asks"), [(1, True), (2, True), (3, False)])
+def test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step(open_dataset, order, left, asks):
+    loader, loop = resumed_after(13 - left, open_dataset), Loop()
+    for length in left, 13:
+        assert not asks or loader.next_pass_length() == length
+        batches = iter(loader)
+        for _ in range(length):
+            loop.backward(next(batches))
+    assert loop.model.trained_on == order[8 * (13 - left) :]
+
+
+def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
+    loader = resumed_after(12, open_dataset)
+    Loop().backward(next(iter(loader)))
+    assert numbers_in(loader) == order[96:101]
 
 
 def test_a_loop_that_an_exception_stops_at_its_last_batch_has_not_left_its_epoch(open_dataset):
