@@ -220,6 +220,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
+- [A trial stopped a job through etcd](bug-a-trial-stopped-a-job-through-etcd.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)

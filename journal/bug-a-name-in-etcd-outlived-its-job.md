@@ -9,9 +9,6 @@ For any other job's it waits, and says what to do.
 
 **Cost.** One read of the record, and up to the 3 s of the last leader's lease.
 
-**Beside it.** `run` advised another `--dir` for a trial beside a running job. With etcd, a launch of the same job under the same name is that job's next launch, and takes it over: it looks just as one
-on new machines does, [which must](bug-an-earlier-launch-went-on.md). The advice now names `--etcd-job` too.
-
 **Test.** `test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not` in `tests/test_launch.py`.
 
-**Cases.** `next_experiment_with_etcd_job`, `trial_stops_the_job_through_etcd`.
+**Case.** `next_experiment_with_etcd_job`.

@@ -126,12 +126,25 @@ def test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_ru
     first = site.launch("abc", "--etcd", etcd.url, "--masters", "2")
     train(first, 0, corpus)
     site.new_port()
-    second = site.launch("de", "--etcd", etcd.url)
+    second = site.launch("de", "--etcd", etcd.url, "--replace")
     train(second, 1, corpus)
     assert [machine.exit_code() for machine in first] == [2, 2, 2]
     assert "a later launch has taken the job over" in first[2].log.read_text()
     train(second, 2, corpus)
     assert [figures["epoch"] for figures in second[0].status()["epochs"]] == [0, 1, 2]
+
+
+def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    trial = site.launch("c", "--etcd", etcd.url, "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(trial, "an earlier launch of this job to end")
+    run_an_epoch(site, corpus, "d", "--etcd", etcd.url, "--etcd-job", "trial")
+    [successor] = site.launch("e", "--etcd", etcd.url)
+    successor.await_line("an earlier launch of this job to end")
+    train(job, 1, corpus)
+    finish(job)
+    train([successor], 2, corpus)
 
 
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):

@@ -81,6 +81,32 @@ impl Earlier {
     }
 }
 
+/// A launch of this job that leads in etcd, and that none of the machines knows of. Our master would take the lead from
+/// it, and so end it.
+#[derive(Default)]
+pub struct Stranger {
+    /// When it was first and last seen to lead.
+    seen: Option<(Instant, Instant)>,
+}
+
+impl Stranger {
+    /// What to wait for, if anything.
+    pub fn objection(&mut self, leads: bool) -> Option<String> {
+        if leads {
+            let now = Instant::now();
+            self.seen.get_or_insert((now, now)).1 = now;
+        }
+        // One that has outlived a dead master's lease may merely be between two leaders.
+        let may_be_back =
+            |(first, last): (Instant, Instant)| last - first > GONE_AFTER && last.elapsed() < GONE_AFTER;
+        (leads || self.seen.is_some_and(may_be_back)).then(|| {
+            "an earlier launch of this job to end, which leads in etcd; stop it, or give --replace; for a trial \
+             beside it, give another --etcd-job"
+                .into()
+        })
+    }
+}
+
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
     thread::spawn(move || {
         loop {

@@ -20,7 +20,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
-    earlier::Earlier,
+    earlier::{Earlier, Stranger},
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -42,6 +42,7 @@ const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
 #[derive(Default)]
 struct Findings {
     earlier: Earlier,
+    stranger: Stranger,
     indexing: Option<JoinHandle<Result<Manifest>>>,
     manifest: Option<Manifest>,
     job: Option<Job>,
@@ -172,7 +173,7 @@ impl Launch {
         found: &mut Findings,
         is_head: bool,
     ) -> Result<Progress> {
-        let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
+        let Preparation { roles, earlier_jobs, machines, round, disks, known_launches, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
             return Ok(Progress::Reached(Stage::Ready));
@@ -218,10 +219,16 @@ impl Launch {
         }
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
-            match self.args.etcd_of(job.id)?.record() {
-                Ok(record) => recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines)),
+            let etcd = self.args.etcd_of(job.id)?;
+            let (leader, record) = match etcd.leading_launch().and_then(|it| Ok((it, etcd.record()?))) {
+                Ok(found) => found,
                 Err(line) => return Ok(Progress::Awaits(format!("etcd; {line}"))),
+            };
+            let is_a_strangers = leader.is_some_and(|id| !known_launches.contains(&id));
+            if let Some(line) = found.stranger.objection(is_a_strangers && !self.args.replace) {
+                return Ok(Progress::Awaits(line));
             }
+            recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines));
         }
         Ok(Progress::Reached(Stage::Prepared {
             job,

@@ -153,7 +153,11 @@ impl Head {
             let is_last_launch_in_doubt =
                 caller.arrival.last.as_ref().is_some_and(|last| in_doubt.contains(&last.id));
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
-            let disks = arrivals.iter().filter(|_| roles.has_first_master()).map(|it| it.disk).collect();
+            let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
+            let disks = reported.iter().map(|it| it.disk).collect();
+            let remembered = reported.iter().filter_map(|it| it.last.as_ref());
+            let known_launches =
+                remembered.flat_map(|last| last.follows.iter().chain([&last.id])).copied().collect();
             answers.push((
                 *link,
                 FromHead::Prepare(Preparation {
@@ -162,6 +166,7 @@ impl Head {
                     machines: count,
                     round,
                     disks,
+                    known_launches,
                     is_last_launch_in_doubt,
                 }),
             ));

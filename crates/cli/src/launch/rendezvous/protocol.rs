@@ -1,7 +1,10 @@
 //! What the machines of a launch say to its head, and it to them. As on every link, each side sends how things
 //! stand, so a link that breaks is simply made again.
 
-use std::net::{IpAddr, SocketAddr};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, SocketAddr},
+};
 
 use reshuffle_plan::{DiskLimit, JobId, Membership, SchemeKind};
 use reshuffle_wire::{
@@ -57,6 +60,9 @@ pub struct Preparation {
     /// Of all those machines, for the one that has the first master.
     #[serde(default)]
     pub disks: Vec<DiskLimit>,
+    /// Likewise: the launches that they remember, and so answer for.
+    #[serde(default)]
+    pub known_launches: BTreeSet<LaunchId>,
     /// The machine's last launch may go on without all those that have come.
     #[serde(default)]
     pub is_last_launch_in_doubt: bool,

@@ -134,6 +134,11 @@ impl Etcd {
         Ok(parts::join(&self.read()?).ok().flatten())
     }
 
+    /// The launch of the master that leads, if one does. It is zero for one that was started by hand.
+    pub fn leading_launch(&self) -> Result<Option<LaunchId>, String> {
+        Ok(self.leader(ANSWER_WITHIN)?.map(|leader| leader.launch.unwrap_or(0)))
+    }
+
     /// Deletes the record, unless a master leads. Returns whether it did.
     pub fn delete_record(&self) -> Result<bool, String> {
         let deletion = json!({ "request_delete_range": self.record_range() });
