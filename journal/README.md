@@ -124,6 +124,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
 - [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
 - [Batches that a loop passed over were taken for ones fetched ahead](bug-batches-passed-over.md)
+- [Ordinary wrappers were misjudged at every step](bug-wrappers-that-were-misjudged.md)
 - [A right program could notice that its loader looked at it](bug-a-program-noticed-the-loaders-looks.md)
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
@@ -131,6 +132,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A peek on one rank of a split model hung the job](bug-a-peek-on-one-rank-of-a-replica.md)
 - [A dataset that mixed samples was refused a state](bug-mixing-was-taken-for-shuffling.md)
 - [The validation split hid a data module's other validation data](bug-the-split-hid-other-validation-data.md)
+- [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)
+- [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
+- [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
+- [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -220,9 +225,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
+- [A trial stopped a job through etcd](bug-a-trial-stopped-a-job-through-etcd.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
+- [A machine that could never go on held the next launch up](bug-a-leftover-held-a-launch-up.md)
 - [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)

@@ -126,12 +126,25 @@ def test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_ru
     first = site.launch("abc", "--etcd", etcd.url, "--masters", "2")
     train(first, 0, corpus)
     site.new_port()
-    second = site.launch("de", "--etcd", etcd.url)
+    second = site.launch("de", "--etcd", etcd.url, "--replace")
     train(second, 1, corpus)
     assert [machine.exit_code() for machine in first] == [2, 2, 2]
     assert "a later launch has taken the job over" in first[2].log.read_text()
     train(second, 2, corpus)
     assert [figures["epoch"] for figures in second[0].status()["epochs"]] == [0, 1, 2]
+
+
+def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    trial = site.launch("c", "--etcd", etcd.url, "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(trial, "an earlier launch of this job to end")
+    run_an_epoch(site, corpus, "d", "--etcd", etcd.url, "--etcd-job", "trial")
+    [successor] = site.launch("e", "--etcd", etcd.url)
+    successor.await_line("an earlier launch of this job to end")
+    train(job, 1, corpus)
+    finish(job)
+    train([successor], 2, corpus)
 
 
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
@@ -311,6 +324,20 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
 
     train(site.launch("cd", "--replace"), 1, corpus)
     assert_refused_by_all(first, "a later launch of this job has replaced this one")
+
+
+@pytest.mark.parametrize("left", ["a standby", "the head"])
+def test_a_minority_of_an_earlier_launch_is_waited_for_only_if_it_can_take_machines_in(site, corpus, left):
+    first = dict(zip("abc", site.launch("abc", "--masters", 3, "--senders", 3), strict=True))
+    train(list(first.values()), 0, corpus)
+    for host in (moved := "ab" if left == "a standby" else "bc"):
+        first[host].cut_power()
+    site.new_port()
+    if left == "a standby":
+        train(site.launch(moved, "--launch-timeout", "30s"), 1, corpus)
+    else:
+        later = site.launch(moved, "--launch-timeout", "10s", command=["true"])
+        assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):

@@ -18,10 +18,11 @@ from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer, is_read_by, is_start_of_a_loop
+from reshuffle.torch._loader import Consumer, current_consumer, is_read_by
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
+from reshuffle.torch._source import is_start_of_a_loop
 from reshuffle.torch._steps import last_optimizer
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
@@ -104,7 +105,9 @@ class EpochLoader:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
         self._undo_peek_beyond()
         whole = self._most_batches() or len(self)
-        self._provide_for_peeks(current := self._open())
+        current = self._open()
+        current.is_counted = True
+        self._provide_for_peeks(current)
         return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
 
     def __iter__(self) -> Iterator[Any]:
@@ -140,11 +143,10 @@ class EpochLoader:
                         "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
                     ) from stop
                 if isinstance(batch, Failure):
-                    yield batch
-                    self._readers.count_failure(reader)  # only now, since the error may have ended the run
+                    self._readers.count_failure(reader)
                 else:
                     self._readers.count_batch(reader, batch)
-                    yield batch
+                yield batch
             reader.has_run_out = True
 
     @uncompiled

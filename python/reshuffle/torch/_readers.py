@@ -68,6 +68,8 @@ class Pass:
     """Takes a number of those batches. It still holds when the dataset has moved on."""
     generation: int
     """The dataset's, which any later `set_epoch` changes."""
+    is_counted: bool = False
+    """Whether the program has asked for its length."""
 
     @property
     def epoch(self) -> int:
@@ -101,7 +103,13 @@ class Reader:
     @property
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
-        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out
+        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
+
+    @property
+    def _is_worked_through(self) -> bool:
+        """Whether each batch of the pass has had a backward pass. A single one may have been a warm-up's."""
+        has_all = self.taken == len(self.over.turns) and (self.taken > 1 or self.over.is_counted)
+        return has_all and self.pace.passes >= self.taken - len(self.failed)
 
     @property
     def has_left_its_loop(self) -> bool:
@@ -127,7 +135,12 @@ class Reader:
         return reader, min(batches, reader.taken)
 
     def without_last(self, batches: int, last: int) -> int:
-        """How many of so many batches come before the `last` ones that did not raise."""
+        """How many of so many batches come before the `last` ones that did not raise.
+
+        Leaves out one that has only just raised, since its error may be ending the run.
+        """
+        if self.failed[-1:] == [batches - 1] and batches == self.taken and not self.has_run_out:
+            batches -= 1
         before = batches - last
         for number in reversed(self.failed):
             before -= before <= number < batches
@@ -153,10 +166,13 @@ class Readers:
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
 
-    def see_work(self, losses: Iterable[Any]) -> None:
+    def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
-            reader.pace.held.see_work(is_open=reader.is_open, steps=reader.pace.rounds)
-        if self._first_step:
+            pace = reader.pace
+            pace.held.see_work(
+                is_open=reader.is_open, is_step=losses is None, passes=pace.passes, steps=pace.rounds
+            )
+        if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
     def expect_steps(self) -> None:

@@ -54,7 +54,13 @@ impl Earlier {
             }
             _ if !reports.is_empty() => {
                 let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
-                (!needs_this_machine).then(|| {
+                // With no head it takes in no machine, so a majority that it has lost stays lost.
+                let cannot_recover = || {
+                    !self.is_in_doubt
+                        && reports.iter().all(|report| report.lacks_quorum)
+                        && last.is_head_silent(&launch.security)
+                };
+                (!needs_this_machine && !cannot_recover()).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
                          this machine; for a trial beside it, give another --dir, and with etcd another --etcd-job"
@@ -78,6 +84,32 @@ impl Earlier {
         };
         self.is_out_of_the_way = objection.is_none();
         Ok(objection)
+    }
+}
+
+/// A launch of this job that leads in etcd, and that none of the machines knows of. Our master would take the lead from
+/// it, and so end it.
+#[derive(Default)]
+pub struct Stranger {
+    /// When it was first and last seen to lead.
+    seen: Option<(Instant, Instant)>,
+}
+
+impl Stranger {
+    /// What to wait for, if anything.
+    pub fn objection(&mut self, leads: bool) -> Option<String> {
+        if leads {
+            let now = Instant::now();
+            self.seen.get_or_insert((now, now)).1 = now;
+        }
+        // One that has outlived a dead master's lease may merely be between two leaders.
+        let may_be_back =
+            |(first, last): (Instant, Instant)| last - first > GONE_AFTER && last.elapsed() < GONE_AFTER;
+        (leads || self.seen.is_some_and(may_be_back)).then(|| {
+            "an earlier launch of this job to end, which leads in etcd; stop it, or give --replace; for a trial \
+             beside it, give another --etcd-job"
+                .into()
+        })
     }
 }
 
