@@ -67,6 +67,9 @@ The same tester had a standby take over before the first release, which needs no
 We first let no master that has had a term begin a job alone. But then a new job whose workers restart before its first epoch waited for a standby that was not running, and that one must start.
 So a first master that has heard from no node since is as good as wiped.
 
+With four masters, one of them not running, one new job in 300 hung: its workers left the master that had sent the note for one that ranked higher. They now stay for 5 s (`nodes_stay_for_a_while_with_a_master_that_is_about_to_begin_the_job`).
+To stay for good left them divided between two such masters in the simulation. A worker that leaves in the very moment of the note can still make such a job wait for every master, as `status` then says.
+
 **Cost.** A round trip and a sync at each master as a job with standbys begins. A new job in an earlier one's first master's folder waits for every master, or for `keep --force`.
 
 **Tests.** `a_standby_begins_a_job_only_once_the_first_master_has_saved_that_it_does` and the three after it in `quorums.rs`, and `the_first_master_lets_another_begin_the_job_unless_it_has_heard_of_one`.

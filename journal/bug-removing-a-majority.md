@@ -83,13 +83,13 @@ Found by a tester of the core.
 
 **Cause.** That a quorum had saved the removal was noted only on the workers' links. Without that, the master feared a majority elsewhere.
 
-**Fix.** Any leader that sees it saved notes that in its record (`confirmed_minority`), for that roster and release. It holds on if members are added. The few then go on as restarted workers do: once every listed master has answered, and has saved that earlier votes are void.
+**Fix.** Any leader that sees it saved notes that in its record (`confirmed_minority`), for that roster and release. It holds on if members are added, or removed while the master has its quorum. The few then go on as restarted workers do: once every listed master has answered, and has saved that earlier votes are void.
 
 | not chosen | why |
 |---|---|
 | The few are a quorum outright | The removed may have been added back at another master, without their knowing. |
 | A mark in the roster, for every master to see | It helps only while the master that confirmed is silent or wiped. A silent one takes `keep --force` anyway. |
 
-**Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent, if the leader has lost its record, or to remove more once the others are gone.
+**Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent, or the leader has lost its record.
 
 **Tests.** `quorums.rs`: `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` and the two after it.

@@ -501,7 +501,7 @@ fn the_few_go_on_as_well_under_a_later_leader_that_has_seen_the_removal_saved() 
 }
 
 #[test]
-fn a_worker_can_be_added_to_new_members_whose_predecessors_are_gone() {
+fn members_can_be_added_and_removed_among_new_ones_whose_predecessors_are_gone() {
     let (mut stage, [n0, n1]) = (with_only_new_members(&["n0"]), [LinkId(20), LinkId(22)]);
     for (link, name) in [(n0, "n0"), (n1, "n1")] {
         stage.greet_as(link, name, WORKER, listing_two(caught_up_in(RUN, 1)));
@@ -517,6 +517,12 @@ fn a_worker_can_be_added_to_new_members_whose_predecessors_are_gone() {
     stage.report_roll_call(&[n0, n1], answered());
     stage.answer_polls(&[n0, n1]);
     assert_eq!((stage.status().leads, stage.status().members.count()), (true, 2));
+
+    [n0, n1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    stage.say(LinkId(31), &change(&[], &["n0"], false));
+    stage.report_roll_call(&[n0, n1], answered());
+    stage.answer_polls(&[n1]);
+    assert_eq!((stage.status().leads, stage.status().members.count()), (true, 1));
 }
 
 /// A master that knows that only `w0` was kept, and the state in its record.

@@ -109,12 +109,12 @@ impl Master {
                 }
                 roster.awaits_generation = true;
             }
+            // Those who were removed still elect nobody without one of the few, and none of those is elsewhere.
+            let stays_confirmed = self.record.is_minority_confirmed()
+                && (self.hears_quorum(now) || after.required().is_superset(self.electorate.required()));
             if takes_votes {
                 self.clear_workers(false);
             }
-            // Those who were removed still elect nobody without one of the few.
-            let stays_confirmed = self.record.is_minority_confirmed()
-                && after.required().is_superset(self.electorate.required());
             self.adopt_roster(now, roster, "an operator", out);
             if stays_confirmed {
                 self.record.confirm_minority();

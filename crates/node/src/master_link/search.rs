@@ -58,6 +58,10 @@ impl Search {
         }
         if self.present.is_some_and(|(last, _)| last.voided != standing.voided) {
             self.probed_at = None;
+            // It is about to begin the job. Once the first master has saved that, it lets no other.
+            if standing.voided.is_some_and(|(voided, _)| voided.1 == 0) {
+                self.trial_ends = now + TRY_FOR;
+            }
         }
         self.present = Some((standing, unchanged.map_or(now, |(_, since)| since)));
     }
@@ -249,6 +253,14 @@ mod tests {
         own.progress.serial = 3;
         search.set_standing(ms(1), own);
         assert!(!search.prefers(GATHERED_AFTER, &other(true), false));
+    }
+
+    #[test]
+    fn nodes_stay_for_a_while_with_a_master_that_is_about_to_begin_the_job() {
+        let (mut search, mut higher) = (probing(false), standing(false));
+        higher.ballot.master = 1;
+        search.set_standing(ms(1), Standing { voided: Some((Voided(1, 0), None)), ..standing(false) });
+        assert_eq!([ms(2), ms(2) + TRY_FOR].map(|now| search.prefers(now, &higher, true)), [false, true]);
     }
 
     #[test]
