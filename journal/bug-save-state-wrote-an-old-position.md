@@ -7,7 +7,8 @@ Found by a tester of the clients. Case: `hf_save_state_has_a_stale_position`.
 **Cause.** The stock Trainer asks callbacks for their states only as it writes a checkpoint, and `save_state` writes the last answers.
 
 **Fix.** The position is brought up to date in `save_state`, and as training ends.
+At first that crashed a subclass whose wrapper of the loader has no state (`hf_wrapped_loader_crashes_at_the_end`, found by a tester of this fix). Such a wrapper is no longer asked.
 
 **Cost.** None.
 
-**Test.** `test_the_hugging_face_trainers_save_state_has_the_position` in `test_epoch_loader.py`.
+**Tests.** `test_the_hugging_face_trainers_save_state_has_the_position` and `test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader` in `test_epoch_loader.py`.

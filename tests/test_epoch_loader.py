@@ -629,6 +629,33 @@ def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, ord
     assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Wrapper:
+        def __init__(self, loader):
+            self.loader, self.dataset = loader, loader.dataset
+
+        def __len__(self):
+            return len(self.loader)
+
+        def __iter__(self):
+            yield from self.loader
+
+    class Wrapping(Trainer):
+        def get_train_dataloader(self):
+            return Wrapper(super().get_train_dataloader())
+
+    arguments = TrainingArguments(tmp_path, use_cpu=True, num_train_epochs=1, save_strategy="no")
+    trainer = Wrapping(Model(), arguments, train_dataset=open_dataset())
+    trainer.train()
+    trainer.save_state()
+    assert trainer.model.trained_on == order[:101]
+
+
 def resumed_after(batches, open_dataset):
     """A new loader of batches of 8, with the state of a loop that has stepped on so many."""
     saver, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()

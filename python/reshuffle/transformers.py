@@ -100,10 +100,13 @@ class ReshufflePosition(TrainerCallback, ExportableState):
         self._loader = objects["train_dataloader"]
 
     def on_train_end(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
-        self.write_to(state)
+        # Nobody has asked for a state yet, so a subclass's wrapper must not get the chance to refuse.
+        if isinstance(self._loader, EpochLoader):
+            self.write_to(state)
 
     def write_to(self, state: TrainerState) -> None:
-        cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
+        if hasattr(self._loader, "state_dict"):
+            cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
 
     def state(self) -> dict[str, Any]:
         return {"args": {}, "attributes": {}, "loader": self._loader and self._loader.state_dict()}
