@@ -7,6 +7,7 @@ Found by a tester of the clients. Case: `lightning_subclass_val_dataloader_is_hi
 **Cause.** The split's hook is an attribute of the instance, which hides a method.
 
 **Fix.** That hook returns the split's loader, and after it those of the subclass.
+A subclass may also get the split from `super()`, which at first raised (`lightning_val_dataloader_calls_super`, found by a tester of this fix).
 
 **Cost.** Such a program now has several loaders, so Lightning wants a `dataloader_idx` in `validation_step`, and adds it to the names of logged values.
 

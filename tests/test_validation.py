@@ -183,8 +183,8 @@ def test_frameworks_count_each_sample_once(up, corpus, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("others", [1, 2])
-def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tmp_path, others):
+@pytest.mark.parametrize(("others", "calls_super"), [(1, False), (2, False), (1, True)])
+def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tmp_path, others, calls_super):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -192,6 +192,8 @@ def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tm
     class Data(DataModule):
         def val_dataloader(self):
             loader = DataLoader([("other", b"")])
+            if calls_super:
+                return [super().val_dataloader(), loader]
             return loader if others == 1 else [loader] * others
 
     class Module(lightning.LightningModule):

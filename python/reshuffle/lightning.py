@@ -20,6 +20,15 @@ from reshuffle.torch._steps import count_steps, step_watch
 __all__ = ["DataModule"]
 
 
+class _SplitHook:
+    """What `super().val_dataloader` finds. Only with a split, since such a hook hides the model's own."""
+
+    def __get__(self, data: "DataModule | None", owner: "type[DataModule]") -> Any:
+        if data is not None and data._validation is not None:
+            return data._validation_loader
+        return super(DataModule, owner if data is None else data).val_dataloader
+
+
 class DataModule(LightningDataModule):
     """Trains on a DataLoader of a `reshuffle.torch.Dataset`, and keeps its position in each checkpoint.
 
@@ -28,15 +37,18 @@ class DataModule(LightningDataModule):
         validation: The same, of a `reshuffle.torch.ValidationDataset`.
     """
 
+    _validation: DataLoader[Any] | None = None
+    val_dataloader = _SplitHook()
+
     def __init__(self, loader: DataLoader[Any], validation: DataLoader[Any] | None = None) -> None:
         super().__init__()
         self._loader = loader
         self._epochs: _TrainerLoader | None = None
         self._has_loaded = False
-        # Only then, since a data module that has this hook hides the model's own.
+        self._has_given_split = False
         if validation is not None:
             self._validation = validation
-            self.val_dataloader = self._validation_loaders  # type: ignore[method-assign]
+            self.val_dataloader = self._validation_loaders
 
     def __setattr__(self, name: str, value: Any) -> None:
         super().__setattr__(name, value)
@@ -66,9 +78,12 @@ class DataModule(LightningDataModule):
         return self._epochs
 
     def _validation_loaders(self) -> Any:
-        """The split's, and after it any that a subclass gives."""
+        """The split's, and after it any that a subclass gives. It may also place the split itself."""
+        self._has_given_split = False
         hook = type(self).val_dataloader
         others = None if hook is LightningDataModule.val_dataloader else hook(self)
+        if self._has_given_split:
+            return others
         if isinstance(others, CombinedLoader):
             others = others.iterables
         if others is None:
@@ -77,6 +92,8 @@ class DataModule(LightningDataModule):
 
     def _validation_loader(self) -> ValidationLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
+        assert self._validation is not None, "the hook is there only with a split"
+        self._has_given_split = True
         callbacks = self.trainer.callbacks  # type: ignore[attr-defined]
         if not any(isinstance(it, _ExactMeans) for it in callbacks):
             callbacks.append(_ExactMeans())
