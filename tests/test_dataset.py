@@ -141,11 +141,11 @@ class Beside(torch.utils.data.Dataset):
 
 
 @pytest.mark.parametrize("batches", [0, 2])
-@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped"])
+@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped", "unchecked and wrapped"])
 def test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_end(up, way, batches):
     def open_loader():
-        dataset = dataset_on(cluster, tail="pad", check_reads=way != "unchecked")
-        read = Beside(dataset) if way == "wrapped" else dataset
+        dataset = dataset_on(cluster, tail="pad", check_reads="unchecked" not in way)
+        read = Beside(dataset) if "wrapped" in way else dataset
         return dataset, StatefulDataLoader(read, BATCH, shuffle=way == "shuffled")
 
     cluster = up(1)

@@ -17,7 +17,7 @@ from reshuffle.torch import _state
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._loader import current_iterator, is_accelerates_own_count
+from reshuffle.torch._loader import current_iterator, is_accelerates_own_count, stateful_fetch
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -375,7 +375,7 @@ class Dataset(WorkerDataset[T]):
         return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
-        fetch = self._checks.current_fetch() if self._checks else None
+        fetch = self._checks.current_fetch() if self._checks else stateful_fetch()
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         if self._checks:
             self._checks.check_division(fetch, indices)

@@ -102,6 +102,11 @@ class FetchFinder:
         return self._reads_ours[fetch.fetcher]
 
 
+def stateful_fetch() -> Fetch | None:
+    """The fetch on this thread's stack. Saves the look if the program can have no StatefulDataLoader."""
+    return next(_fetches(_stack()), None) if "torchdata.stateful_dataloader" in sys.modules else None
+
+
 def current_iterator(top: FrameType | None = None) -> Any:
     """The DataLoader's iterator on the call stack, if there is one. See `current_loader`."""
     return next((it for it in _loader_objects(top) if isinstance(it, _BaseDataLoaderIter)), None)
