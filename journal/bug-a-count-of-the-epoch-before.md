@@ -7,7 +7,7 @@
 **Fix.** The dataset knows where that iterator last read. If that was another epoch, its state says that nothing has been trained on, and `load_loader_state` drops the count.
 With `check_reads=False` this at first missed a loader that reads a wrapper (`stateful_state_after_set_epoch_behind_a_wrapper`, found by a tester of this fix). Now those reads too look up the call stack, if torchdata has been imported.
 
-**Cost.** None. The loader's own `load_state_dict` still goes by the count.
+**Cost.** That look, for each unchecked read. The loader's own `load_state_dict` still goes by the count.
 
 **Tests.** `test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_end`.
 
