@@ -26,8 +26,7 @@ class _SplitHook:
     def __get__(self, data: "DataModule | None", owner: "type[DataModule]") -> Any:
         if data is not None and data._validation is not None:
             return data._validation_loader
-        subject: Any = owner if data is None else data
-        return super(DataModule, subject).val_dataloader
+        return super(DataModule, owner if data is None else data).val_dataloader  # type: ignore[misc]
 
 
 class DataModule(LightningDataModule):
