@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import os
 import signal
 import tracemalloc
 import warnings
@@ -270,6 +271,7 @@ def join_group(rank, rendezvous, check, sockets):
     check(rank, sockets[rank])
     dist.barrier()
     dist.destroy_process_group()
+    os._exit(0)  # a group that is still referred to keeps Gloo's threads, which may abort a normal exit
 
 
 def expect_equal_steps(rank, socket):
