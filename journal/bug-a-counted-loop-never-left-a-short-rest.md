@@ -11,3 +11,9 @@ Found by a tester of the loader's fixes. Case: `counted_loop_never_leaves_a_resu
 **Cost.** A warm-up with backward passes on exactly the two or three batches that are left now uses them up, as one that asked for more already did. `set_epoch` gives them back.
 
 **Test.** `test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step` in `test_epoch_loader.py`.
+
+## Still open
+
+Case: `counted_loop_after_waiting_gradients`. A loop takes `len(loader)` batches in each epoch, and saves at an epoch's end while two batches' gradients wait for the next. The checkpoint has no gradients, so two more batches are left than the resumed loop will ask for. No order of batches can mend that.
+
+Nor is there a safe place to raise. Until its count runs out, the loop makes the calls of one that reads to the end. Then it makes those of one that stops an epoch early on purpose, and in the last epoch it makes no more at all.

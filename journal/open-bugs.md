@@ -13,6 +13,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_be_handed_the_next_epoch_as_an_argument` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
+| `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | The loop [asks for fewer batches than are left](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |

@@ -1234,6 +1234,27 @@ def test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step(ope
     assert loop.model.trained_on == order[8 * (13 - left) :]
 
 
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step(open_dataset, order, closes):
+    def train(epoch, state=None):
+        loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+        if state:
+            loader.load_state_dict(state)
+        loader.set_epoch(epoch)
+        batches = iter(loader)
+        for number in range(1, len(loader) + 1):
+            loop.backward(next(batches))
+            if number % 5 == 0:
+                loop.step()
+        if closes:
+            batches.close()
+        return loop, loader.state_dict()
+
+    first, state = train(0)
+    with suppress(reshuffle.Error):
+        assert first.stepped_on + train(1, state)[0].model.trained_on == order
+
+
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
     loader = resumed_after(12, open_dataset)
     Loop().backward(next(iter(loader)))
