@@ -124,6 +124,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
 - [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
 - [Batches that a loop passed over were taken for ones fetched ahead](bug-batches-passed-over.md)
+- [Ordinary wrappers were misjudged at every step](bug-wrappers-that-were-misjudged.md)
 - [A right program could notice that its loader looked at it](bug-a-program-noticed-the-loaders-looks.md)
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
@@ -224,6 +225,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`run` deleted a job unasked](bug-run-deleted-a-job-unasked.md)
 - [`run` took another job's folder, though its own lay beside it](bug-run-took-another-jobs-folder.md)
 - [A name in etcd outlived its job](bug-a-name-in-etcd-outlived-its-job.md)
+- [A trial stopped a job through etcd](bug-a-trial-stopped-a-job-through-etcd.md)
 - [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md)
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
