@@ -15,7 +15,8 @@ A second tester broke the first version of this, in which one worker was enough 
 `standby_exits_on_a_stray_folder`, and in the fix beside it `guess_counts_first_members` and `remake_refuses_an_old_exclude`.
 A sender, or a master with a record, that has lost its manifest also takes an `--exclude` that matches nothing any more.
 
-A master that has its own record resumes that job as before, and does not list the corpus. So does one that has copied it from etcd and was stopped before its workers came.
+A master that has its own record resumes that job as before, and does not list the corpus. A record that it has only copied since it found the change, as a standby does, is not its own until it has led:
+the file `corpus.in-doubt` in its folder says so. A third tester found that (`etcd_standby_vouches_for_the_old_manifest`), and that newcomers which had yet to start counted against the job (`replacement_exits_while_newcomers_are_awaited`).
 With `--etcd-job`, a blank master whose corpus does not give that job's manifest exits with 2, since it cannot be told from a new job under a used name (`etcd_standby_exits_on_a_stray_file`). It starts once the corpus is put back.
 
 **Cost.** A standby that has never led lists the corpus at each start. A job that has lost its master's folder and half of its workers' disks needs its corpus unchanged to go on.

@@ -201,6 +201,36 @@ def test_a_new_job_refuses_a_changed_corpus_each_time_whatever_is_left(
         cluster.restart("m0")
 
 
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_record_that_a_master_has_only_copied_vouches_for_no_changed_corpus(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    cluster.epoch(0)
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    add_a_file(corpus, tmp_path / "corpus")
+    cluster.restart("m0")
+    wait_until(lambda: status_of(cluster, "m0").get("epoch") == 0, "m0 has the record from etcd")
+    wait_until((Path(cluster.nodes["m0"]["dir"]) / "job.json").exists, "m0 has saved it")
+    restart(cluster, "m0")
+    for name in cluster.workers:
+        cluster.restart(name)
+    assert_refuses_the_added_file(cluster)
+
+
+def test_a_blank_master_takes_over_beside_a_stray_file_while_newcomers_are_awaited(up, corpus, tmp_path):
+    cluster = up(2)
+    cluster.epoch(0)
+    cluster.command("members", "add", "w2", "w3")
+    add_a_file(corpus, tmp_path / "corpus")
+    restart(cluster, "m0", wiped=True)
+    assert exits_or_leads(cluster) == "leads"
+    doubt = Path(cluster.nodes["m0"]["dir"]) / "corpus.in-doubt"
+    wait_until(lambda: not doubt.exists(), "its record vouches for the manifest")
+
+
 def test_a_new_job_that_was_refused_begins_once_the_corpus_is_indexed(up, corpus, tmp_path):
     cluster = up(3)
     cluster.kill("r0")

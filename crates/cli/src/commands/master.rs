@@ -89,20 +89,20 @@ pub fn run(args: Args) -> Result<()> {
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     // And a launch has only just listed it.
     let recorded = record.map(|record| record.state.spec);
+    let vouches = recorded.is_some() && !ledger.doubts_the_corpus();
     let is_recorded =
         |manifest: &Manifest| recorded.as_ref().is_some_and(|it| it.corpus == manifest.digest());
     let open_manifest = || {
         let at_hand =
             Manifest::open(&manifest_path).ok().filter(|it| is_recorded(it) || args.launch.is_some());
-        if let Some(manifest) =
-            at_hand.or_else(|| indexing::take_back(&manifest_path, recorded.as_ref()?.corpus))
-        {
+        let at_hand = at_hand.or_else(|| indexing::take_back(&manifest_path, recorded.as_ref()?.corpus));
+        if let Some(manifest) = at_hand.filter(|_| vouches || args.launch.is_some()) {
             return Ok(manifest);
         }
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
         match (indexing::index(&corpus.location, &manifest_path, &options), &recorded) {
             // The record does not say which release began the job.
-            (Err(error @ CorpusError::Unusable { .. }), Some(_)) => {
+            (Err(error @ CorpusError::Unusable { .. }), _) if vouches => {
                 Err(error.after_change_of_rules(corpus.selection.rules))
             }
             (Err(error @ CorpusError::Changed { .. }), Some(job)) => {
@@ -121,7 +121,7 @@ pub fn run(args: Args) -> Result<()> {
             | CorpusError::Empty { .. }
             | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
-        ) if recorded.is_none() => {
+        ) if !vouches => {
             let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
             manifest.check_selection(&corpus.selection)?;
             tracing::warn!("this master can take a job over, but cannot begin one: {error}");
@@ -129,6 +129,9 @@ pub fn run(args: Args) -> Result<()> {
         }
         opened => (opened?, None),
     };
+    retry_while_disk_is_full(|| {
+        ledger.set_doubts_the_corpus(objection_to_founding.is_some()).with_context(unreadable)
+    })?;
     ensure!(
         !is_recorded(&manifest) || recorded.is_some_and(|it| it.classes == manifest.classes()),
         "the corpus now has other classes than the job record; start a new job in another --dir; {}",

@@ -31,6 +31,10 @@ pub struct Guess {
 
 impl Guess {
     pub fn check(&mut self, master: &Master) {
+        if self.config.objection_to_founding.is_some() && master.has_dropped_its_objection() {
+            // If this fails, the next start only lists the corpus.
+            _ = self.ledger.set_doubts_the_corpus(false);
+        }
         let began = Instant::now();
         if let Some(job) = master.job_of_most_workers().filter(|_| began >= self.try_at) {
             self.give_way_to(job);

@@ -17,9 +17,8 @@ pub(super) struct RememberedJobs {
 }
 
 impl RememberedJobs {
-    fn most_remember(&self, job: JobId, members: &Membership) -> bool {
-        let count = members.names().iter().filter(|name| self.by_member.get(*name) == Some(&job)).count();
-        count * 2 > members.names().len()
+    fn most_remember<'a>(&self, job: JobId, names: impl ExactSizeIterator<Item = &'a String>) -> bool {
+        names.len() < 2 * names.filter(|name| self.by_member.get(*name) == Some(&job)).count()
     }
 }
 
@@ -38,20 +37,30 @@ impl Master {
         if members.names().iter().any(|member| member == name) {
             jobs.by_member.insert(name.into(), job);
         }
-        if job != self.job && jobs.most_remember(job, members) {
+        if job != self.job && jobs.most_remember(job, members.names().iter()) {
             jobs.other = Some((state.spec.clone(), members.clone()));
         }
     }
 
-    /// Why it may not lead, unless most of its members remember the job.
+    /// Why it may not lead, unless most of its members, or of those that vote, remember the job.
     pub(super) fn objection_to_founding(&self) -> Option<&String> {
-        let has_begun = || self.remembered_jobs.most_remember(self.job, &self.record.state.roster.members);
+        let (jobs, members) = (&self.remembered_jobs, self.record.state.roster.members.names());
+        let has_begun = || {
+            jobs.most_remember(self.job, members.iter())
+                || jobs.most_remember(self.job, self.electorate.voters().iter())
+        };
         self.objection_to_founding.as_ref().filter(|_| !has_begun())
+    }
+
+    /// Whether an objection that it was started with is over.
+    pub fn has_dropped_its_objection(&self) -> bool {
+        self.objection_to_founding.is_none()
     }
 
     /// The job that most of the workers remember, if that is another, and its own has not begun.
     pub fn job_of_most_workers(&self) -> Option<&JobSpec> {
         let (spec, members) = self.remembered_jobs.other.as_ref()?;
-        (self.record.is_blank() && self.remembered_jobs.most_remember(spec.id(), members)).then_some(spec)
+        (self.record.is_blank() && self.remembered_jobs.most_remember(spec.id(), members.names().iter()))
+            .then_some(spec)
     }
 }

@@ -22,7 +22,8 @@ const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
 const DAMAGED_RECORD: &str = "job.json.damaged";
 const ADDRESS: &str = "master.address";
-const OWN_FILES: [&str; 4] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS];
+const CORPUS_IN_DOUBT: &str = "corpus.in-doubt";
+const OWN_FILES: [&str; 5] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS, CORPUS_IN_DOUBT];
 
 #[derive(Clone)]
 pub struct FileLedger {
@@ -87,6 +88,21 @@ impl FileLedger {
             format!("{address}\n{incarnation:08x}\n{} {} {}", folder.ino(), folder.dev(), host_name());
         // Synced only so that its block outlasts a power cut.
         overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
+    }
+
+    /// Whether the record came here after the corpus was found not to match the manifest, and so does not vouch for that.
+    pub fn doubts_the_corpus(&self) -> bool {
+        self.dir.join(CORPUS_IN_DOUBT).exists()
+    }
+
+    pub fn set_doubts_the_corpus(&self, doubts: bool) -> io::Result<()> {
+        let path = self.dir.join(CORPUS_IN_DOUBT);
+        match (self.doubts_the_corpus(), doubts) {
+            (false, true) => overwrite(&path, b"")?.sync_all()?,
+            (true, false) => fs::remove_file(path)?,
+            _ => return Ok(()),
+        }
+        fs::File::open(&self.dir)?.sync_all()
     }
 
     /// Absent in a copy of the folder, where that master does not run.
