@@ -1318,10 +1318,8 @@ def test_lightning_resumes_whatever_a_subclass_does_to_its_state(
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize(("limit", "steps_at_start"), [(1.0, False), (7, False), (1.0, True)])
-def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
-    open_dataset, tmp_path, limit, steps_at_start
-):
+@pytest.mark.parametrize("way", ["plain", "limited", "steps at start", "wrapped", "no steps"])
+def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, tmp_path, way):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -1332,21 +1330,27 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
         def __init__(self):
             super().__init__()
             self.steps = torch.nn.Parameter(torch.zeros(101))
-            self.register_buffer("ends", torch.zeros(()))
+            self.register_buffer("ends", torch.zeros(()))  # of epochs, and in hundreds of steps
 
         def training_step(self, batch, batch_idx):
             self.manual_backward(-self.steps[batch["x"]].sum())
-            if (batch_idx + 1) % 5 == 0 or (self.trainer.is_last_batch and self.current_epoch):
+            if (batch_idx + 1) % (1 if way == "no steps" else 5) == 0 or (
+                self.trainer.is_last_batch and self.current_epoch
+            ):
                 self.step()
             if self.trainer.ckpt_path is None and self.current_epoch and batch_idx in (0, 5):
                 self.trainer.save_checkpoint(tmp_path / f"batch{batch_idx}.ckpt")
 
         def step(self):
-            self.optimizers().step()
+            self.ends += 100
+            if way != "no steps":
+                self.optimizers().step()
+            elif self.steps.grad is not None:
+                self.steps.data -= self.steps.grad
             self.optimizers().zero_grad()
 
         def on_train_epoch_start(self):
-            if steps_at_start:
+            if way == "steps at start":
                 self.step()
 
         def on_train_epoch_end(self):
@@ -1357,12 +1361,28 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 1.0)
 
+    class Wrapper:
+        def __init__(self, loader):
+            self.loader, self.sampler = loader, loader.sampler
+
+        def __len__(self):
+            return len(self.loader)
+
+        def __iter__(self):
+            yield from self.loader
+
+    class Data(DataModule):
+        def train_dataloader(self):
+            loader = super().train_dataloader()
+            return Wrapper(loader) if way == "wrapped" else loader
+
     def fit(checkpoint=None):
+        limit = 7 if way == "limited" else 1.0
         options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
         trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
-        trainer.fit(module, DataModule(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.ends.item()
 
     unbroken = fit()
-    for name in ("epoch0", "batch0", "batch5", "epoch1"):
+    for name in ("epoch0", "epoch1") if way == "no steps" else ("epoch0", "batch0", "batch5", "epoch1"):
         assert fit(tmp_path / f"{name}.ckpt") == unbroken, name

@@ -160,7 +160,11 @@ def with_a_language_model():
     class Generating(reshuffle.transformers.Trainer, transformers.Seq2SeqTrainer):
         pass
 
-    def check(model, transform, kind=reshuffle.transformers.Trainer, **options):
+    def unshifted(outputs, labels, num_items_in_batch):
+        total = torch.nn.functional.cross_entropy(outputs.logits.mT, labels, reduction="sum")
+        return total / num_items_in_batch
+
+    def check(model, transform, kind=reshuffle.transformers.Trainer, loss=None, **options):
         split = reshuffle.torch.ValidationDataset(SOCKET, transform=transform)
         whole = torch.utils.data.default_collate(
             [transform(str(it)) for it in range(split.part.split_samples)]
@@ -168,10 +172,12 @@ def with_a_language_model():
         arguments = transformers.Seq2SeqTrainingArguments(
             FOLDER, use_cpu=True, per_device_eval_batch_size=2, **options
         )
-        loss = kind(model, arguments, eval_dataset=split, compute_metrics=lambda _: {}).evaluate()[
-            "eval_loss"
-        ]
-        assert loss == pytest.approx(model.eval()(**whole).loss.item(), rel=1e-5), type(model)
+        trainer = kind(
+            model, arguments, eval_dataset=split, compute_metrics=lambda _: {}, compute_loss_func=loss
+        )
+        outputs, labels = model.eval()(**whole), whole["labels"]
+        expected = loss(outputs, labels, (labels >= 0).sum()) if loss else outputs.loss
+        assert trainer.evaluate()["eval_loss"] == pytest.approx(expected.item(), rel=1e-5), type(model)
 
     torch.manual_seed(0)
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1}
@@ -181,6 +187,11 @@ def with_a_language_model():
     # These are given the count of labels, and the first passes it by.
     check(transformers.BertForSequenceClassification(transformers.BertConfig(vocab_size=50, **sizes)), label)
     check(transformers.GPT2LMHeadModel(transformers.GPT2Config(vocab_size=50, **sizes)), tokenize)
+    check(
+        transformers.GPT2LMHeadModel(transformers.GPT2Config(vocab_size=50, **sizes)),
+        tokenize,
+        loss=unshifted,
+    )
     config = transformers.T5Config(vocab_size=50, d_model=8, d_ff=8, num_layers=1, decoder_start_token_id=0)
     model = transformers.T5ForConditionalGeneration(config)
     check(model, tokenize, Generating, predict_with_generate=True, generation_max_length=2)

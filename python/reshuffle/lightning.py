@@ -13,7 +13,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
-from reshuffle.torch._loader import is_read_by
+from reshuffle.torch._loader import modules_at_work
 from reshuffle.torch._readers import Position
 from reshuffle.torch._steps import count_steps, step_watch
 
@@ -143,6 +143,19 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
     return next(({"reshuffle": it} for it in states if isinstance(it, dict) and it.keys() == names), {})
 
 
+def _with_its_own_index(loop: Any, kwargs: Any, batch: Any, batch_idx: int) -> Any:
+    """Gives `training_step` a leading batch under the index that it had, at which it took no step."""
+    if batch_idx < 0:
+        batch_idx %= loop.trainer.num_training_batches
+    return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
+
+
+def _is_read_by_a_hook() -> bool:
+    """And not for the Trainer's own loop, which may read through a wrapper or on its thread."""
+    modules = modules_at_work()
+    return "lightning.pytorch.trainer.call" in modules and "lightning.pytorch.loops.fetchers" not in modules
+
+
 def _data_parallel_rank(trainer: Trainer) -> int | None:
     return (trainer.distributed_sampler_kwargs or {}).get("rank")
 
@@ -219,7 +232,7 @@ class _TrainerLoader(EpochLoader):
         while True:
             start = self._start
             yield from self._rest_of_epoch()
-            if start.epoch >= self._loop_epoch or not is_read_by("lightning."):
+            if start.epoch >= self._loop_epoch or _is_read_by_a_hook():
                 return
             if self._start is start:
                 self._move_past()
@@ -252,7 +265,10 @@ class _TrainerLoader(EpochLoader):
             return False
         batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
         is_through = self._pass is not None and batches >= trainer.num_training_batches
-        return is_through and work.passes > work.passes_at_step and not self._position().is_over
+        # One that has taken no step in the whole epoch may change its weights itself.
+        at = self._position()
+        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == self._start.epoch
+        return is_through and has_stepped and work.passes > work.passes_at_step
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
@@ -285,6 +301,7 @@ class _TrainerLoader(EpochLoader):
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:
             loop.epoch_loop.restarting = True
+            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:

@@ -62,7 +62,7 @@ def _has_the_default_causal_loss(model: Any) -> bool:
     """As GPT-2 has. The stock Trainer then counts each row's first label, which is never predicted."""
     model = extract_model_from_parallel(model, keep_torch_compile=False)
     model = model.get_base_model() if hasattr(model, "get_base_model") else model
-    is_causal = any(it.__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values() for it in type(model).__mro__)
+    is_causal = type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
     return is_causal and getattr(model, "loss_type", None) is None
 
 
@@ -218,7 +218,8 @@ class Trainer(transformers.Trainer):
         """Makes a loss the mean over this rank's own labels, whether or not the model takes their count."""
         before = self.args.average_tokens_across_devices, self._loss_shifts_labels
         self.args.average_tokens_across_devices = False
-        self._loss_shifts_labels |= _has_the_default_causal_loss(self.model)
+        if self.compute_loss_func is None and type(self).compute_loss is transformers.Trainer.compute_loss:
+            self._loss_shifts_labels |= _has_the_default_causal_loss(self.model)
         try:
             yield
         finally:

@@ -196,6 +196,10 @@ def is_read_by(package: str) -> bool:
     return frame is not None and _module(frame).startswith(package)
 
 
+def modules_at_work() -> set[str]:
+    return set(map(_module, _stack()))
+
+
 def current_place() -> int:
     """The same number whenever the program is at the same instruction, by way of the same calls."""
     return hash(tuple((it.f_code, it.f_lineno) for it in callers()))
