@@ -5,7 +5,7 @@ GPT-2's was too low by one token a row. With `predict_with_generate`, batches we
 
 **Cause.** The stock Trainer multiplies each loss by the number of ranks. [We made up for that](bug-eval-loss-weighed-twice.md) in the count, which such a model never divides by.
 
-**Fix.** `average_tokens_across_devices` is off for the whole of an evaluation's step, so nothing is multiplied. Each batch's labels are counted before the step, whatever that does. A causal model with the default loss has its first label left out.
+**Fix.** `average_tokens_across_devices` is off for the whole of an evaluation's step, so nothing is multiplied. Each batch's labels are counted before the step, whatever that does. A causal model with the default loss has its first label left out, but not one with a loss of the program's own, as a tester of this fix found.
 
 **Cost.** Such a model's `eval_loss` is no longer the stock Trainer's, nor comparable with the `best_metric` of an earlier checkpoint.
 

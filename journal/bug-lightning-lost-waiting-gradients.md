@@ -7,7 +7,12 @@
 **Fix.** [As in a loop of one's own](bug-a-resume-cost-an-epoch.md), the position stays at that step and notes the Trainer's epoch. After a resume those batches lead its pass.
 To finish the earlier epoch instead would run its last hooks twice, and so step a scheduler twice.
 
-**Cost.** Those batches have a `batch_idx` below 0, so that the others keep theirs. A validation that goes by that number runs once more. The resume fetches the earlier epoch again.
+A tester of this fix found three faults. Under the index -1 a module took an extra step, which ran a scheduler out: `training_step` now gets the index that a batch first had.
+Behind a wrapper the Trainer's pass was taken for a peek, and ended with those batches. And a module that changes its weights itself kept its position at the start of the run, so the position stays behind only after a step in that epoch.
+
+**Still open.** A module with no step in a whole epoch may be accumulating, or may change its weights itself. It is taken for the first in mid-epoch, and for the second at the end.
+
+**Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. A validation that goes by that number runs once more. The resume fetches the earlier epoch again.
 
 **Tests.** `test_lightning_resumes_gradients_that_wait_for_the_next_epoch`, and `lightning_by_hand` in `test_stop_and_resume.py`.
 

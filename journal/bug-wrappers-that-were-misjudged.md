@@ -15,6 +15,7 @@ In a first group, the count stood still, and the next burst then seemed to pass 
 - Which variables the loop can have read since the fetch, by its bytecode. It does not work on a batch that it has not read.
 
 The count in a first burst follows the batch in use. Two equal bursts with a step for each batch are groups, even if their copies cannot be seen.
+Nothing else follows from a second burst if the first held nothing: a tester of this fix found groups behind a filter taken for held (`test_a_loop_may_step_on_each_of_a_group_that_a_filter_has_thinned`).
 
 Of 1,596 pairings of wrappers, loops and skipped batches, every state was right in 517 before, and is in 1,241. None has more wrong states than it had. With no batch skipped, nearly all that is left is at a process's first step or group.
 [What is open](bug-batches-fetched-ahead.md#still-open) is listed there.

@@ -1386,3 +1386,39 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
     unbroken = fit()
     for name in ("epoch0", "epoch1") if way == "no steps" else ("epoch0", "batch0", "batch5", "epoch1"):
         assert fit(tmp_path / f"{name}.ckpt") == unbroken, name
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    positions = []
+
+    class ByHand(make_module):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.manual_backward(self.model(**batch)["loss"])
+            self.model.weight.data -= self.lr * self.model.weight.grad
+            self.optimizers().zero_grad()
+
+        def on_train_batch_end(self, *_):
+            positions.append(samples_before(self.trainer.train_dataloader))
+
+    make_trainer(max_epochs=1, limit_train_batches=4).fit(ByHand(), make_data())
+    assert positions[:3] == [8, 16, 24]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    positions = []
+
+    class ByHand(make_module):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.manual_backward(self.model(**batch)["loss"])
+            positions.append(samples_before(self.trainer.train_dataloader))
+
+    make_trainer(limit_train_batches=2).fit(ByHand(), make_data())
+    assert positions == [0] * 4

@@ -648,6 +648,27 @@ def test_a_compiled_step_is_not_on_the_next_batch_of_a_first_group(dataset):
     assert not loop.wrong_states()
 
 
+def test_a_loop_may_step_on_each_of_a_group_that_a_filter_has_thinned(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for group in in_groups((it for number, it in enumerate(loop.loader) if number not in (0, 3, 4)), [3]):
+        for batch in group:
+            plain(loop, batch, 0)
+        del loop.saved[-2 * len(group) : -1]
+    assert not loop.wrong_states()
+
+
+def test_a_loop_may_join_batches_that_a_wrapper_has_copied(dataset):
+    def copied(batches):
+        for batch in batches:
+            yield on_device(batch)
+
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    batches = copied(loop.loader)
+    while group := [it for it in islice(batches, 3)]:  # noqa: C416
+        plain(loop, joined(group), 0)
+    assert not loop.wrong_states()
+
+
 def test_a_for_statement_may_train_on_the_batch_before(dataset):
     loop, before = Loop(EpochLoader(DataLoader(dataset, BATCH))), None
     for batch in loop.loader:

@@ -96,7 +96,7 @@ class Held(Opaque):
         """How many of the latest batches were held, as work on the latest burst began. 0 if not known."""
         self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
         self._is_in_groups: bool = bool(earlier and earlier._is_in_groups)
-        self._may_be_wrapped = True
+        self._may_have_held = self._may_be_wrapped = True
         self._bursts_left: int = 2
         self._burst = self._first_burst = 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
@@ -141,10 +141,11 @@ class Held(Opaque):
             self._arrays.clear()
 
     def _judge_first(self, burst: int, is_open: bool) -> None:
-        self._first_burst, self._may_be_wrapped = burst, self.may_hold() and self._is_wrapped()
+        self._first_burst, self._may_have_held = burst, self.may_hold()
+        self._may_be_wrapped = self._may_have_held and self._is_wrapped()
         if self._is_in_groups and burst > 1:
             self.is_holding, self.alive, self._bursts_left = True, 0, 0
-        elif not self.may_hold():
+        elif not self._may_have_held:
             self._bursts_left = int(burst > 1)
             self._batches.clear()
         elif ahead := self._count_ahead():
@@ -158,7 +159,7 @@ class Held(Opaque):
         # Copies in a list that is still being made cannot be seen, but the work on each can.
         if steps > 1 and burst == self._first_burst and burst in (passes, steps) and not self.is_holding:
             self.is_holding, self._is_in_groups, self.alive = True, True, 0
-        elif self.may_hold():
+        elif self._may_have_held and self.may_hold():
             # Not so a loop that keeps every batch, nor one that gathers several for a single step.
             self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
         else:
