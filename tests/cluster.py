@@ -105,7 +105,7 @@ class Cluster:
         self.run = Path(run)
         self.program = str(program)
         self.log = self.run.with_suffix(".log")
-        self._restarted = []
+        self._restarted, self._killed = [], set()
         listing = self.run / "cluster.json"
         listing.unlink(missing_ok=True)
         self._up = self._spawn(
@@ -151,16 +151,21 @@ class Cluster:
         return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
 
     def signal(self, name, number):
+        """Not a node that was killed, whose id may be another test's process by now."""
+        if name in self._killed:
+            raise ProcessLookupError(name)
         os.kill(self.nodes[name]["pid"], number)
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)
         wait_until(lambda: not is_running(self.nodes[name]["pid"]), f"{name} is dead")
+        self._killed.add(name)
 
     def restart(self, name):
         """Starts a node that was killed."""
         self._restarted.append(self._spawn(self.nodes[name]["argv"]))
         self.nodes[name]["pid"] = self._restarted[-1].pid
+        self._killed.discard(name)
 
     def exit_status(self, name):
         """How a restarted node ended: its exit code, or minus the signal. `up` logs those of its own."""
