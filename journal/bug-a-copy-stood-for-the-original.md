@@ -16,4 +16,9 @@ A new name for every new path would lose that. For the same reason a copy whose 
 **Tests.** `test_a_copy_of_a_folder_does_not_stand_for_the_job_that_runs_in_the_original` in `tests/test_status_and_report.py`. `test_a_copy_of_a_folder_is_a_job_of_its_own` and
 `test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd` in `tests/test_etcd.py`.
 
-**Cases.** `copy_of_a_folder_is_the_live_job`, `copy_shares_etcd`.
+**Later.** A tester of this fix found that a copy of 0.1.0's folder kept the name, as etcd had no note. The path in its record now stands in for one
+(`test_a_trial_on_a_copy_leaves_the_original_alone_also_before_an_upgrade`). And `up` was refused, and `run` never started, while the etcd member that is listed first hung: each made a new client, which begins there.
+They now give every member a turn (`test_up_and_run_start_while_the_first_etcd_member_hangs`). What is left is an original that is out of sight: on another machine, or moved and not started since. Its copy has, byte for byte,
+what a restored backup has (`test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight`).
+
+**Cases.** `copy_of_a_folder_is_the_live_job`, `copy_shares_etcd`, `trial_on_a_copy_before_the_upgrade`, `first_etcd_member_hangs`.

@@ -14,4 +14,7 @@ A trial that comes just while the job has no leader still takes it over: that is
 
 **Test.** `test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it` in `tests/test_launch.py`.
 
-**Case.** `trial_stops_the_job_through_etcd`.
+**Later.** A tester of this fix found that a waiting trial took the lead as etcd came back from an outage. It now waits 7 s after one, if the record is a stranger's
+(`test_a_trial_does_not_slip_in_as_etcd_comes_back`). What is left is `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then`. A fixed wait would only move the gap, as a master may be paused for any time.
+
+**Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`.

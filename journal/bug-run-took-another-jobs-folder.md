@@ -11,4 +11,7 @@ A link on its line that led elsewhere by then went unnoticed. If the two differe
 
 **Test.** `test_each_of_two_experiments_under_one_dir_finds_its_own_folder_again` in `tests/test_run.py`.
 
-**Case.** `run_takes_the_wrong_folder`, also with `--link`.
+**Later.** A tester of this fix found that a trial's folder outranked the job's own, if that had 0.1.0's note or an older path, and the names changed. All folders of one job now match equally well.
+And on a machine with no master, 0.1.0's notes told no jobs apart, so the worker's record is read there. The test is `test_a_launch_finds_its_folders_by_the_notes_of_the_first_release`.
+
+**Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`.

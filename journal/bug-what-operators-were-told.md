@@ -10,4 +10,7 @@ Found by a tester of the operator's tools.
 
 **Cost.** `slice` needs `--members` for a new job whose master has yet to be elected, since that looks like a standby.
 
-**Cases.** `slice_of_a_standby`, `up_waits_in_silence`, `alert_fires_under_peers`.
+**Later.** `slice` also went by the record that an earlier launch's master had left in a `--dir`. It now asks for `--members` or the later launch's master, and `status` says whose record it shows
+(`test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_that` in `tests/test_launch.py`).
+
+**Cases.** `slice_of_a_standby`, `up_waits_in_silence`, `alert_fires_under_peers`, `slice_of_a_former_master`.

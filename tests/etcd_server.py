@@ -32,10 +32,11 @@ class Etcd:
 
     def start(self):
         self.process = subprocess.Popen(self._argv)
-        wait_until(
-            lambda: self.process.poll() is not None or self._ctl("get", "x").returncode == 0, "etcd is up"
-        )
+        wait_until(lambda: self.process.poll() is not None or self.answers(), "etcd is up")
         assert self.process.poll() is None, "etcd did not start"
+
+    def answers(self):
+        return self._ctl("get", "x").returncode == 0
 
     def kill(self):
         self.process.kill()

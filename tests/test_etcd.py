@@ -15,6 +15,7 @@ import trustme
 
 from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, wait_until
 from etcd_server import Etcd
+from launches import train
 from reshuffle import Timeout
 
 
@@ -323,6 +324,15 @@ def test_the_job_goes_on_without_one_of_three_etcd_members(up, corpus, tmp_path,
             member.kill()
 
 
+def test_up_and_run_start_while_the_first_etcd_member_hangs(up, site, members, corpus):
+    members[0].process.send_signal(signal.SIGSTOP)
+    for member in members[1:]:
+        wait_until(member.answers, "the others have a leader")
+    flags = ("--etcd", ",".join(member.url for member in members))
+    check_epoch(up(2, *flags), corpus, 0)
+    train(site.launch("a", *flags), 0, corpus)
+
+
 def test_a_full_etcd_pauses_the_job_and_fills_no_log(up, members, corpus):
     cluster, etcd = up(2, "--etcd", ",".join(member.url for member in members)), members[0]
     check_epoch(cluster, corpus, 0)
@@ -391,6 +401,31 @@ def test_a_copy_of_a_folder_is_a_job_of_its_own(up, etcd, corpus, tmp_path, orig
         check_epoch(again, corpus, 1)
     with start(copy) as trial:
         assert (history(trial), trial.status()["members"]) == ([0, 7], ["w0", "w1"])
+
+
+def original_after_a_trial(up, etcd, tmp_path, is_moved):
+    """Its members, once a copy has had a trial and is gone. etcd has no note of where the original is."""
+    with up(3, "--etcd", etcd.url) as first:
+        run = first.run
+    if is_moved:
+        run = run.rename(tmp_path / "moved")
+    else:
+        # As under 0.1.0.
+        etcd.ctl("del", next(key for key in etcd.list_keys() if key.endswith("/folder")))
+    subprocess.run(["cp", "-a", run, tmp_path / "copy"], check=True)
+    with Cluster(tmp_path / "corpus", tmp_path / "copy", 3, "--etcd", etcd.url) as trial:
+        trial.command("members", "remove", "w2")
+    shutil.rmtree(trial.run)
+    with Cluster(tmp_path / "corpus", run, 3, "--etcd", etcd.url) as again:
+        return again.status()["members"]
+
+
+def test_a_trial_on_a_copy_leaves_the_original_alone_also_before_an_upgrade(up, etcd, tmp_path):
+    assert original_after_a_trial(up, etcd, tmp_path, is_moved=False) == ["w0", "w1", "w2"]
+
+
+def test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight(up, etcd, tmp_path):
+    assert original_after_a_trial(up, etcd, tmp_path, is_moved=True) == ["w0", "w1", "w2"]
 
 
 def test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd(up, etcd, corpus, tmp_path):

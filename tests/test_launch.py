@@ -1,6 +1,7 @@
 """A launch by `reshuffle run` is the operator's act: its machines are the membership, whatever was before."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -145,6 +146,43 @@ def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, 
     train(job, 1, corpus)
     finish(job)
     train([successor], 2, corpus)
+
+
+def test_a_trial_does_not_slip_in_as_etcd_comes_back(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    etcd.process.send_signal(signal.SIGSTOP)
+    [trial] = site.launch("c", "--etcd", etcd.url)
+    trial.await_line("waiting for etcd")
+    master = job[0].nodes()["master"]
+    os.kill(master, signal.SIGSTOP)
+    etcd.process.send_signal(signal.SIGCONT)
+    time.sleep(2)  # the trial looks several times
+    trial.cut_power()
+    os.kill(master, signal.SIGCONT)
+    train(job, 1, corpus)
+    assert "this machine is" not in trial.log.read_text()
+
+
+def test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    os.kill(job[0].nodes()["master"], signal.SIGSTOP)
+    wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
+    [trial] = site.launch("c", "--etcd", etcd.url, "--launch-timeout", "20s", command=["true"])
+    assert trial.exit_code() == 2
+
+
+def test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_that(site, corpus):
+    for hosts in ("abc", "ca"):
+        run_an_epoch(site, corpus, hosts)
+
+    def ask(host):
+        argv = ["reshuffle", "slice", site.folder / host, "--epoch", "0", "--worker", "w0"]
+        return subprocess.run(argv, capture_output=True, text=True)
+
+    assert "a later launch" in ask("a").stderr
+    assert ask("c").returncode == 0
 
 
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):

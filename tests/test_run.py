@@ -318,6 +318,21 @@ def test_each_of_two_experiments_under_one_dir_finds_its_own_folder_again(
     assert record_in("a/run-1") == [5, 6, 7]
 
 
+@pytest.mark.parametrize("beside", ["a trial", "another job"])
+def test_a_launch_finds_its_folders_by_the_notes_of_the_first_release(site, corpus, tmp_path, beside):
+    is_a_trial = beside == "a trial"
+    train(first := site.launch("ab", "--seed", int(not is_a_trial)), 0, corpus)
+    site.new_port()
+    train(second := site.launch("ab"), 0, corpus)
+    finish(first + second)
+    for note in tmp_path.glob("?/run-0/launch.json" if is_a_trial else "?/run-?/launch.json"):
+        last = json.loads(note.read_text())
+        note.write_text(json.dumps({key: last[key] for key in ("id", "job", "worker", "members", "rank")}))
+    for machine in site.launch("ab"):
+        machine.await_line(f"logs are in {machine.dir}/")
+        assert f"logs are in {machine.dir}/run-{int(not is_a_trial)}" in machine.log.read_text()
+
+
 def test_a_dir_with_two_jobs_stands_for_the_only_one_that_runs_or_for_neither(site, corpus, tmp_path):
     def first_slice(folder):
         argv = ["reshuffle", "slice", tmp_path / folder, "--epoch", "0", "--worker", "w0"]

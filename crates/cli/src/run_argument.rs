@@ -111,6 +111,13 @@ impl RunArgument {
         [vec![self.run.clone()], security].concat().join(" ")
     }
 
+    /// Whether the folder has since been in a later launch, which had its leader elsewhere or has yet to take effect.
+    pub fn has_outlived(&self, status: &Status) -> Result<bool> {
+        let launches =
+            self.master_dirs()?.into_iter().filter_map(|dir| MachineFolder::last_launch_around(&dir));
+        Ok(launches.max() > Some(status.launch))
+    }
+
     /// Where the job's folder keeps a manifest of its own, if it does. The folder may have moved since the record named it.
     pub fn own_manifests(&self) -> Result<Vec<PathBuf>> {
         let dirs = self.master_dirs()?;

@@ -99,13 +99,18 @@ impl RunFolder {
         let name_in =
             |run: &Path| fs::read_to_string(run.join(ETCD_JOB)).ok().filter(|name| !name.is_empty());
         let path = host::path_text(&self.path)?;
+        let recorded = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?);
+        let last_path =
+            recorded.as_ref().and_then(|record| Path::new(&record.corpus.manifest).parent()?.to_str());
         let original_of = |name: &str| {
             let is_another = |run: &Path| {
                 name_in(run).is_some_and(|its| its == name)
                     && self.handle.is_at(run).is_ok_and(|is_ours| !is_ours)
             };
+            let claim =
+                |etcd: &Etcd| etcd.claim_for_folder(&path, last_path, |noted| is_another(Path::new(noted)));
             Etcd::new(members.to_vec(), name)
-                .and_then(|etcd| etcd.claim_for_folder(&path, |noted| is_another(Path::new(noted))))
+                .and_then(|etcd| etcd.at_any_member(claim))
                 .map_err(|line| anyhow!("{line}; check etcd, and start again"))
         };
         if let Some(name) = name_in(&self.path) {

@@ -22,9 +22,8 @@ pub fn check_election(nodes: &NodeFlags) -> Result<()> {
         ensure!(nodes.masters == 1, "standby masters are elected through etcd; give --etcd URL");
         return Ok(());
     }
-    let etcd = Etcd::new(urls.clone(), "up").map_err(|line| anyhow!(line))?;
-    // Each failure moves on to the next member.
-    let outcome = urls.iter().fold(etcd.check(), |outcome, _| outcome.or_else(|_| etcd.check()));
+    let etcd = Etcd::new(urls, "up").map_err(|line| anyhow!(line))?;
+    let outcome = etcd.at_any_member(Etcd::check);
     outcome.map_err(|line| anyhow!("{line}; start it, or correct --etcd and the ETCDCTL_ variables"))
 }
 

@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == status.spec.corpus);
     let own_manifests = args.run.own_manifests()?;
     let path = args.manifest.or_else(|| own_manifests.into_iter().find(is_the_jobs));
-    let path = path.unwrap_or_else(|| status.corpus.manifest.into());
+    let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
     let manifest = Manifest::open(&path)?;
     ensure!(
         manifest.digest() == status.spec.corpus,
@@ -54,6 +54,10 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         args.members.is_some() || status.term > 0 || status.epoch.is_some(),
         "this master has never led, so the job may have other members than it was started with; give the leader, or --members"
+    );
+    ensure!(
+        args.members.is_some() || !args.run.has_outlived(&status)?,
+        "this machine has since been in a later launch, which may have other members; give that one's master, or --members"
     );
     let members = args.members.unwrap_or(status.members);
     let worker = members.index_of(&args.worker);

@@ -6,6 +6,7 @@ use std::{
 use anyhow::Result;
 
 use crate::{
+    logging,
     overview::{self, View},
     run_argument::RunArgument,
     units,
@@ -34,6 +35,11 @@ pub fn run(args: Args) -> Result<()> {
         return overview::watch(&args.run, args.every, args.json, args.all);
     }
     let status = args.run.status()?;
+    if status.next.is_none() && args.run.has_outlived(&status)? {
+        logging::warning(
+            "this is the record of an earlier launch than this machine's last; ask that one's master",
+        );
+    }
     let text = if args.json { serde_json::to_string(&status)? } else { View::new(&status, args.all).text() };
     Ok(writeln!(stdout(), "{text}")?)
 }

@@ -91,21 +91,25 @@ impl Earlier {
 /// it, and so end it.
 #[derive(Default)]
 pub struct Stranger {
-    /// When it was first and last seen to lead.
-    seen: Option<(Instant, Instant)>,
+    first_seen_at: Option<Instant>,
+    /// Until then it may merely be between two leaders.
+    may_be_back_until: Option<Instant>,
 }
 
 impl Stranger {
-    /// What to wait for, if anything.
-    pub fn objection(&mut self, leads: bool) -> Option<String> {
-        if leads {
-            let now = Instant::now();
-            self.seen.get_or_insert((now, now)).1 = now;
+    /// While etcd is away every job loses its leader.
+    pub fn note_outage(&mut self) {
+        self.may_be_back_until = Some(Instant::now() + GONE_AFTER);
+    }
+
+    /// What to wait for, if anything, given whether the leader and the record are such a launch's.
+    pub fn objection(&mut self, leads: bool, has_the_record: bool) -> Option<String> {
+        let now = Instant::now();
+        // By then a dead master's lease would have run out.
+        if leads && now > *self.first_seen_at.get_or_insert(now) + GONE_AFTER {
+            self.may_be_back_until = Some(now + GONE_AFTER);
         }
-        // One that has outlived a dead master's lease may merely be between two leaders.
-        let may_be_back =
-            |(first, last): (Instant, Instant)| last - first > GONE_AFTER && last.elapsed() < GONE_AFTER;
-        (leads || self.seen.is_some_and(may_be_back)).then(|| {
+        (leads || has_the_record && Some(now) < self.may_be_back_until).then(|| {
             "an earlier launch of this job to end, which leads in etcd; stop it, or give --replace; for a trial \
              beside it, give another --etcd-job"
                 .into()

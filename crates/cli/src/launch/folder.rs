@@ -24,8 +24,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_folder::{ClaimError, Folder, belongs_to_another_user, copy, create_folder, overwrite};
 use reshuffle_node::worker::JobRecord;
 use reshuffle_shell::ledger::FileLedger;
-use reshuffle_store::{FolderDisk, Header};
-use reshuffle_wire::{access::Role, control::JobState};
+use reshuffle_store::{FolderDisk, Header, OpenError};
+use reshuffle_wire::{access::Role, control::JobState, control::LaunchId};
 
 use super::{
     job::Request,
@@ -65,13 +65,21 @@ impl MachineFolder {
         let numbered = |number| root.join(format!("run-{number}"));
         let names = fs::read_dir(&root).into_iter().flatten().flatten().map(|entry| entry.file_name());
         let numbers = names.filter_map(|name| name.to_str()?.strip_prefix("run-")?.parse::<u32>().ok());
-        let with_merit = |number| {
-            // The worker's folder is left out, since to read it would lock out whoever is claiming it.
-            let last = recall(&numbered(number), || None)?;
-            let merit = (request.likeness(last.job, last.origin.as_ref()), last.rank == rank);
-            (merit != (None, false)).then_some((Reverse(merit), number))
+        let with_last = |number| {
+            let path = numbered(number);
+            Some((number, recall(&path, || open_workers_disk(&path).ok()?)?))
         };
-        let preferred: BTreeSet<_> = numbers.filter_map(with_merit).collect();
+        let known: Vec<_> = numbers.filter_map(with_last).collect();
+        // What was typed tells jobs apart, and not the folders of one job: a trial's may have the newer note.
+        let likeness = |job| {
+            let its_own = known.iter().filter(|(_, last)| last.job == job);
+            its_own.filter_map(|(_, last)| request.likeness(job, last.origin.as_ref())).max()
+        };
+        let with_merit = |(number, last): &(u32, LastLaunch)| {
+            let merit = (likeness(last.job), last.rank == rank);
+            (merit != (None, false)).then_some((Reverse(merit), *number))
+        };
+        let preferred: BTreeSet<_> = known.iter().filter_map(with_merit).collect();
         let paths = preferred.into_iter().map(|(_, number)| number).chain(0..).map(numbered);
         let mut held: Option<PathBuf> = None;
         for path in paths.filter(|path| !belongs_to_another_user(path)) {
@@ -153,7 +161,9 @@ impl MachineFolder {
     }
 
     fn workers_disk(&self) -> Option<FolderDisk> {
-        FolderDisk::open(&Some(self.node_dir(Role::Worker)).filter(|dir| dir.exists())?).ok()
+        // Another `run` may be reading it, as it chooses a folder.
+        let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
+        host::retry_while_busy(|| open_workers_disk(&self.path), is_busy).ok()?
     }
 
     fn workers_state(&self) -> Option<JobState> {
@@ -259,6 +269,11 @@ impl MachineFolder {
         self.path.join(LOGS).join(format!("{node}.log"))
     }
 
+    /// The last launch that was begun in the folder which has this master's.
+    pub fn last_launch_around(master_dir: &Path) -> Option<LaunchId> {
+        Some(read_last_launch(master_dir.parent()?)?.id)
+    }
+
     /// The masters' folders under a `--dir`, or under one of its `run-N`. Of several launches, those of the only one
     /// that runs, or else all, if they are of one job and none runs. Fails if that leaves open which is meant.
     pub fn master_dirs(root: &Path) -> Result<Vec<PathBuf>> {
@@ -334,6 +349,11 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         voted_after: 0,
     });
     Some(LastLaunch { origin, ..last })
+}
+
+fn open_workers_disk(path: &Path) -> Result<Option<FolderDisk>, OpenError> {
+    let dir = path.join(Role::Worker.name());
+    (dir.exists() && !belongs_to_another_user(path)).then(|| FolderDisk::open(&dir)).transpose()
 }
 
 fn read_last_launch(path: &Path) -> Option<LastLaunch> {

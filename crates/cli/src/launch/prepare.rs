@@ -220,12 +220,16 @@ impl Launch {
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
             let etcd = self.args.etcd_of(job.id)?;
-            let (leader, record) = match etcd.leading_launch().and_then(|it| Ok((it, etcd.record()?))) {
+            let (leader, record) = match etcd.at_any_member(|it| Ok((it.leading_launch()?, it.record()?))) {
                 Ok(found) => found,
-                Err(line) => return Ok(Progress::Awaits(format!("etcd; {line}"))),
+                Err(line) => {
+                    found.stranger.note_outage();
+                    return Ok(Progress::Awaits(format!("etcd; {line}")));
+                }
             };
-            let is_a_strangers = leader.is_some_and(|id| !known_launches.contains(&id));
-            if let Some(line) = found.stranger.objection(is_a_strangers && !self.args.replace) {
+            let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
+            let has_the_record = record.as_ref().is_some_and(|it| is_strange(it.state.roster.launch.id));
+            if let Some(line) = found.stranger.objection(leader.is_some_and(is_strange), has_the_record) {
                 return Ok(Progress::Awaits(line));
             }
             recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines));

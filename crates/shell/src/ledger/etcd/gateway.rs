@@ -76,6 +76,10 @@ impl Gateway {
         Ok(Self { http, members, preferred: AtomicUsize::new(0), login, token: Mutex::default() })
     }
 
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
     /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,
     /// since the first copy could take effect after a later request.
     pub fn call(&self, method: &str, request: &Value, timeout: Duration) -> Result<Value, String> {

@@ -67,23 +67,31 @@ impl Etcd {
         format!("{:032x}", u128::from_be_bytes(job.0))
     }
 
+    /// Gives each member a turn at what may be repeated. A call that fails only moves on to the next.
+    pub fn at_any_member<T>(&self, attempt: impl Fn(&Self) -> Result<T, String>) -> Result<T, String> {
+        (1..self.gateway.member_count()).fold(attempt(self), |outcome, _| outcome.or_else(|_| attempt(self)))
+    }
+
     /// Succeeds if etcd answers, and lets us read the job's keys.
     pub fn check(&self) -> Result<(), String> {
         self.leading_lease(ANSWER_WITHIN).map(drop)
     }
 
     /// Notes that the job's folder is at `path`, unless it `is_still_at` the one that is noted, which is then returned.
+    /// `unnoted` stands in where none is, as after 0.1.0.
     pub fn claim_for_folder(
         &self,
         path: &str,
+        unnoted: Option<&str>,
         is_still_at: impl Fn(&str) -> bool,
     ) -> Result<Option<String>, String> {
         let key = to_base64(&self.folder_key);
         loop {
             let answer = self.gateway.call("kv/range", &json!({ "key": key }), ANSWER_WITHIN)?;
             let value = answer["kvs"].get(0).map(|pair| &pair["value"]);
-            match value.map(|value| String::from_utf8_lossy(&from_base64(value)).into_owned()) {
-                Some(noted) if noted == path => return Ok(None),
+            let noted = value.map(|value| String::from_utf8_lossy(&from_base64(value)).into_owned());
+            match noted.or(unnoted.map(Into::into)) {
+                Some(noted) if value.is_some() && noted == path => return Ok(None),
                 Some(noted) if is_still_at(&noted) => return Ok(Some(noted)),
                 _ => {}
             }
