@@ -254,6 +254,15 @@ def test_a_change_of_membership_outlives_a_start_that_failed(up, corpus, tmp_pat
         assert larger.status()["members"] == larger.workers
 
 
+def test_up_takes_more_workers_though_its_master_has_lost_the_record(up, corpus, tmp_path):
+    with up(2) as first:
+        first.epoch(3)
+    shutil.rmtree(first.run / "masters")
+    with Cluster(tmp_path / "corpus", first.run, 5) as larger:
+        assert larger.status()["epoch"] == 3
+        assert_whole(larger.epoch(4), corpus)
+
+
 def test_garbage_on_every_port_harms_nobody(up, corpus):
     cluster, rng = up(3), random.Random(0)
     cluster.epoch(0)

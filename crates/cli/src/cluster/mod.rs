@@ -119,7 +119,11 @@ impl Cluster {
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        cluster.start_masters(&corpus_args, job, nodes)?;
+        // A master that has lost its record takes it only from workers that are most of its first members.
+        let count = nodes.workers.names().len();
+        let founders = workers_before
+            .filter(|before| (1..count).contains(before) && cluster.folder.recorded_scheme().is_none());
+        cluster.start_masters(&corpus_args, job, nodes, founders.unwrap_or(count))?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
@@ -127,7 +131,7 @@ impl Cluster {
         once_masters_run(&cluster);
         let status = cluster.start_followers(&corpus_args, job, nodes)?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
-        if workers_before != Some(nodes.workers.names().len()) && status.members != nodes.workers {
+        if workers_before != Some(count) && status.members != nodes.workers {
             let add = nodes.workers.names().to_vec();
             let remove =
                 voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
@@ -136,7 +140,7 @@ impl Cluster {
             // We hold the folder, so no other node of the job runs.
             cluster.change_members(&ToMaster::ChangeMembers { add, remove, force: true })?;
         }
-        cluster.folder.save_worker_count(nodes.workers.names().len())?;
+        cluster.folder.save_worker_count(count)?;
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
             status.leads || voters_and_members(status).any(|name| !nodes.workers.contains(name))
@@ -146,11 +150,17 @@ impl Cluster {
     }
 
     /// Starts the first master, and the standbys once it has accepted the job.
-    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
+    fn start_masters(
+        &mut self,
+        corpus_args: &[String],
+        job: &JobFlags,
+        nodes: &NodeFlags,
+        founders: usize,
+    ) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
-        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
+        let first_members = ["--workers".to_owned(), founders.to_string()];
         let election = masters::election_args(nodes, &self.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {
             let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
