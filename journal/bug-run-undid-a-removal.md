@@ -11,4 +11,7 @@ so it also keeps out a machine that has been evicted already. The electorate tak
 
 **Test.** `test_a_silent_machine_that_an_operator_has_removed_is_not_added_again` in `tests/test_launch.py`.
 
-**Case.** `run_undoes_a_removal`.
+**Later.** A tester of this fix found that a newcomer was added again by any master's machine that had never seen it as a member. The head now lists a newcomer only until its command begins,
+and the machine that adds it notes that at once. It must be listed at two looks, which costs a newcomer up to a second (`test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed_it_all`).
+
+**Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`.

@@ -263,6 +263,28 @@ def test_a_silent_machine_that_an_operator_has_removed_is_not_added_again(site, 
     assert head.status()["members"] == names[:3]
 
 
+def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed_it_all(site, corpus):
+    def start(rank):
+        flags = ["--machines", "3:4", "--machine-rank", rank, "--masters", 2]
+        return site.start("abcd"[rank], *flags, PET_RDZV_CONF="last_call_timeout=1")
+
+    machines = [start(rank) for rank in range(3)]
+    names = train(machines, 0, corpus)
+    masters = re.search(r"reshuffle status (\S+)`", machines[0].log.read_text())[1]
+
+    def members():
+        return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
+
+    machines[1].process.send_signal(signal.SIGSTOP)
+    newcomer = start(3)
+    wait_until(lambda: len(members()) == 4, "the newcomer is a member")
+    train([*machines, newcomer], 1, corpus)
+    subprocess.run(["reshuffle", "members", masters, "remove", "w3"], check=True)
+    machines[1].process.send_signal(signal.SIGCONT)
+    time.sleep(4)  # `run` looks every second
+    assert members() == names
+
+
 def run_an_epoch(site, corpus, hosts, *flags):
     """Returns the workers' names, and the job's scheme."""
     machines = site.launch(hosts, *flags)

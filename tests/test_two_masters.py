@@ -156,6 +156,23 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
         assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
 
 
+def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, corpus):
+    cluster = up(3)
+    both = [flag(cluster, "m0", "--listen"), describe_second_master(cluster)]
+    for name in ("r0", "s0", *cluster.workers):
+        set_flag(cluster, name, "--master", ",".join(both))
+        restart(cluster, name)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    cluster.restart("m1")
+    cluster.epoch(1)
+    subprocess.run(["reshuffle", "members", both[1], "remove", "w2"], check=True)
+    keys = cluster.epoch(2, ["w0", "w1"])["w0"].keys
+    argv = ["reshuffle", "slice", flag(cluster, "m0", "--dir"), "--epoch", "2", "--worker", "w0"]
+    said = subprocess.run(argv, capture_output=True, text=True)
+    assert said.returncode or list(map(json.loads, said.stdout.splitlines())) == list(keys)
+
+
 def test_a_master_that_heard_nobody_evicts_nobody_when_the_first_comes_back(up, corpus):
     cluster = up(5, *EVICTING)
     cluster.epoch(0)

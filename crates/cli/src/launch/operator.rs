@@ -105,6 +105,8 @@ pub struct Operator {
     count: MachineCount,
     /// The incarnations of the machines that came later and have been made members.
     added: BTreeSet<u64>,
+    /// The machines that were joining at the last look.
+    joining: BTreeSet<u64>,
     /// Those whose joining has yet to be confirmed, though the master may list them.
     unconfirmed: Vec<String>,
 }
@@ -117,8 +119,8 @@ impl Operator {
             let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
-        let (added, unconfirmed) = Default::default();
-        Ok(Self { launch: record, security, count: launch.place.machines, added, unconfirmed })
+        let (added, joining, unconfirmed) = Default::default();
+        Ok(Self { launch: record, security, count: launch.place.machines, added, joining, unconfirmed })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
@@ -134,7 +136,10 @@ impl Operator {
         }
         let request = ToMaster::ChangeMembers { add: add.clone(), remove: Vec::new(), force: false };
         let changed = self.launch.ask_leader(&self.security, &request);
-        if changed.is_none() {
+        if changed.is_some() {
+            let joined = roll.joined.iter().filter(|(_, name)| add.contains(name));
+            self.added.extend(joined.map(|(incarnation, _)| incarnation));
+        } else {
             self.unconfirmed = add;
         }
         Some(changed.unwrap_or(status))
@@ -149,7 +154,9 @@ impl Operator {
             roll.joined.iter().filter(|(_, name)| is_seated(name)).map(|(incarnation, _)| incarnation),
         );
 
-        let joined = roll.joined.iter().filter(|(incarnation, _)| !self.added.contains(incarnation));
+        // A `run` that wakes reads the rolls that it has missed, so one look may catch an old one.
+        let before = std::mem::replace(&mut self.joining, roll.joined.iter().map(|it| it.0).collect());
+        let joined = roll.joined.iter().filter(|(it, _)| before.contains(it) && !self.added.contains(it));
         let evicted = status.evicted.iter().filter(|_| !self.count.is_fixed());
         let wanted: BTreeSet<_> = joined.map(|(_, name)| name).chain(evicted).collect();
         let is_due = |name: &&String| {

@@ -298,7 +298,7 @@ pub struct Start {
 /// What has become of the machines since the start, by their workers' names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
-    /// With their incarnations.
+    /// Those that came later and have yet to begin, as they do once they are members. With their incarnations.
     pub joined: Vec<(u64, String)>,
     /// Their commands have ended, and the launcher puts no others in their place.
     pub ended: Vec<String>,

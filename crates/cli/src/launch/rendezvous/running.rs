@@ -180,7 +180,7 @@ impl Running {
 
     fn roll(&self, now: Time) -> Roll {
         let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
-        let joined = self.machines.values().filter(|machine| machine.has_joined_late);
+        let joined = self.machines.values().filter(|machine| machine.has_joined_late && !machine.has_begun);
         Roll {
             joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
             ended: self
