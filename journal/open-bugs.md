@@ -8,11 +8,12 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
-| `test_a_loops_first_step_leaves_out_a_batch_that_it_has_fetched_ahead_itself`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
-| `test_a_for_statement_may_train_on_the_batch_before`, `test_a_loop_may_replace_all_of_a_batch_that_was_fetched_ahead` | They [look like loops that pass over a batch](bug-batches-fetched-ahead.md#still-open). |
-| `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_keep_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
+| `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
+| `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
+| `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
+| `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
-| `test_a_loop_may_be_handed_the_next_epoch_as_an_argument` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
+| `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
@@ -28,7 +29,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_does_not_resume_a_leftover_that_has_the_same_workers` | It [cannot be told from a job that has lost its other disks](bug-records-of-other-runs.md). |
+| `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_gone`, `test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_gone` | It [cannot be told from a new job](bug-a-new-job-on-an-old-manifest.md) with a typo, or under a used name, which must be refused at once. |
