@@ -11,9 +11,12 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
 | `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
 | `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
+| `test_a_loop_may_join_batches_that_a_wrapper_has_copied` | The last copy is made after the loader's look, so the loop [seems to have only earlier batches](bug-wrappers-that-were-misjudged.md), as under a prefetcher. |
+| `test_lightning_follows_updates_by_hand_beside_an_optimizer`, `test_lightning_may_accumulate_by_hand_through_a_whole_epoch` | [Neither takes a step](bug-lightning-lost-waiting-gradients.md), and they need opposite answers. |
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
+| `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | The loop [asks for fewer batches than are left](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
@@ -25,6 +28,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `test_a_lost_worker_is_evicted_after_the_others_have_restarted` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
+| `test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left` | [Nobody tells it](bug-what-operators-were-told.md) that it was replaced. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
@@ -36,6 +40,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
+| `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then` | etcd shows [just what it would if all the job's machines were lost](bug-a-trial-stopped-a-job-through-etcd.md). |
+| `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
 
 ## A worker, its disk and the corpus
 

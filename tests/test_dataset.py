@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import os
 import signal
 import tracemalloc
 import warnings
@@ -141,11 +142,11 @@ class Beside(torch.utils.data.Dataset):
 
 
 @pytest.mark.parametrize("batches", [0, 2])
-@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped"])
+@pytest.mark.parametrize("way", ["plain", "unchecked", "shuffled", "wrapped", "unchecked and wrapped"])
 def test_a_stateful_loaders_state_may_follow_set_epoch_after_a_pass_that_saw_no_end(up, way, batches):
     def open_loader():
-        dataset = dataset_on(cluster, tail="pad", check_reads=way != "unchecked")
-        read = Beside(dataset) if way == "wrapped" else dataset
+        dataset = dataset_on(cluster, tail="pad", check_reads="unchecked" not in way)
+        read = Beside(dataset) if "wrapped" in way else dataset
         return dataset, StatefulDataLoader(read, BATCH, shuffle=way == "shuffled")
 
     cluster = up(1)
@@ -270,6 +271,7 @@ def join_group(rank, rendezvous, check, sockets):
     check(rank, sockets[rank])
     dist.barrier()
     dist.destroy_process_group()
+    os._exit(0)  # a group that is still referred to keeps Gloo's threads, which may abort a normal exit
 
 
 def expect_equal_steps(rank, socket):

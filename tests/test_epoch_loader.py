@@ -629,6 +629,33 @@ def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, ord
     assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Wrapper:
+        def __init__(self, loader):
+            self.loader, self.dataset = loader, loader.dataset
+
+        def __len__(self):
+            return len(self.loader)
+
+        def __iter__(self):
+            yield from self.loader
+
+    class Wrapping(Trainer):
+        def get_train_dataloader(self):
+            return Wrapper(super().get_train_dataloader())
+
+    arguments = TrainingArguments(tmp_path, use_cpu=True, num_train_epochs=1, save_strategy="no")
+    trainer = Wrapping(Model(), arguments, train_dataset=open_dataset())
+    trainer.train()
+    trainer.save_state()
+    assert trainer.model.trained_on == order[:101]
+
+
 def resumed_after(batches, open_dataset):
     """A new loader of batches of 8, with the state of a loop that has stepped on so many."""
     saver, step = EpochLoader(DataLoader(open_dataset(), 8)), stepper()
@@ -1207,6 +1234,27 @@ def test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step(ope
     assert loop.model.trained_on == order[8 * (13 - left) :]
 
 
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step(open_dataset, order, closes):
+    def train(epoch, state=None):
+        loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+        if state:
+            loader.load_state_dict(state)
+        loader.set_epoch(epoch)
+        batches = iter(loader)
+        for number in range(1, len(loader) + 1):
+            loop.backward(next(batches))
+            if number % 5 == 0:
+                loop.step()
+        if closes:
+            batches.close()
+        return loop, loader.state_dict()
+
+    first, state = train(0)
+    with suppress(reshuffle.Error):
+        assert first.stepped_on + train(1, state)[0].model.trained_on == order
+
+
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
     loader = resumed_after(12, open_dataset)
     Loop().backward(next(iter(loader)))
@@ -1318,10 +1366,8 @@ def test_lightning_resumes_whatever_a_subclass_does_to_its_state(
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize(("limit", "steps_at_start"), [(1.0, False), (7, False), (1.0, True)])
-def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
-    open_dataset, tmp_path, limit, steps_at_start
-):
+@pytest.mark.parametrize("way", ["plain", "limited", "steps at start", "wrapped", "no steps"])
+def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, tmp_path, way):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -1332,21 +1378,27 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
         def __init__(self):
             super().__init__()
             self.steps = torch.nn.Parameter(torch.zeros(101))
-            self.register_buffer("ends", torch.zeros(()))
+            self.register_buffer("ends", torch.zeros(()))  # of epochs, and in hundreds of steps
 
         def training_step(self, batch, batch_idx):
             self.manual_backward(-self.steps[batch["x"]].sum())
-            if (batch_idx + 1) % 5 == 0 or (self.trainer.is_last_batch and self.current_epoch):
+            if (batch_idx + 1) % (1 if way == "no steps" else 5) == 0 or (
+                self.trainer.is_last_batch and self.current_epoch
+            ):
                 self.step()
             if self.trainer.ckpt_path is None and self.current_epoch and batch_idx in (0, 5):
                 self.trainer.save_checkpoint(tmp_path / f"batch{batch_idx}.ckpt")
 
         def step(self):
-            self.optimizers().step()
+            self.ends += 100
+            if way != "no steps":
+                self.optimizers().step()
+            elif self.steps.grad is not None:
+                self.steps.data -= self.steps.grad
             self.optimizers().zero_grad()
 
         def on_train_epoch_start(self):
-            if steps_at_start:
+            if way == "steps at start":
                 self.step()
 
         def on_train_epoch_end(self):
@@ -1357,12 +1409,64 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 1.0)
 
+    class Wrapper:
+        def __init__(self, loader):
+            self.loader, self.sampler = loader, loader.sampler
+
+        def __len__(self):
+            return len(self.loader)
+
+        def __iter__(self):
+            yield from self.loader
+
+    class Data(DataModule):
+        def train_dataloader(self):
+            loader = super().train_dataloader()
+            return Wrapper(loader) if way == "wrapped" else loader
+
     def fit(checkpoint=None):
+        limit = 7 if way == "limited" else 1.0
         options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
         trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
-        trainer.fit(module, DataModule(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.ends.item()
 
     unbroken = fit()
-    for name in ("epoch0", "batch0", "batch5", "epoch1"):
+    for name in ("epoch0", "epoch1") if way == "no steps" else ("epoch0", "batch0", "batch5", "epoch1"):
         assert fit(tmp_path / f"{name}.ckpt") == unbroken, name
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    positions = []
+
+    class ByHand(make_module):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.manual_backward(self.model(**batch)["loss"])
+            self.model.weight.data -= self.lr * self.model.weight.grad
+            self.optimizers().zero_grad()
+
+        def on_train_batch_end(self, *_):
+            positions.append(samples_before(self.trainer.train_dataloader))
+
+    make_trainer(max_epochs=1, limit_train_batches=4).fit(ByHand(), make_data())
+    assert positions[:3] == [8, 16, 24]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    positions = []
+
+    class ByHand(make_module):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.manual_backward(self.model(**batch)["loss"])
+            positions.append(samples_before(self.trainer.train_dataloader))
+
+    make_trainer(limit_train_batches=2).fit(ByHand(), make_data())
+    assert positions == [0] * 4

@@ -13,11 +13,20 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
-from reshuffle.torch._loader import is_read_by
+from reshuffle.torch._loader import modules_at_work
 from reshuffle.torch._readers import Position
 from reshuffle.torch._steps import count_steps, step_watch
 
 __all__ = ["DataModule"]
+
+
+class _SplitHook:
+    """What `super().val_dataloader` finds. Only with a split, since such a hook hides the model's own."""
+
+    def __get__(self, data: "DataModule | None", owner: "type[DataModule]") -> Any:
+        if data is not None and data._validation is not None:
+            return data._validation_loader
+        return super(DataModule, owner if data is None else data).val_dataloader  # type: ignore[misc]
 
 
 class DataModule(LightningDataModule):
@@ -28,15 +37,18 @@ class DataModule(LightningDataModule):
         validation: The same, of a `reshuffle.torch.ValidationDataset`.
     """
 
+    _validation: DataLoader[Any] | None = None
+    val_dataloader = _SplitHook()
+
     def __init__(self, loader: DataLoader[Any], validation: DataLoader[Any] | None = None) -> None:
         super().__init__()
         self._loader = loader
         self._epochs: _TrainerLoader | None = None
         self._has_loaded = False
-        # Only then, since a data module that has this hook hides the model's own.
+        self._has_given_split = False
         if validation is not None:
             self._validation = validation
-            self.val_dataloader = self._validation_loaders  # type: ignore[method-assign]
+            self.val_dataloader = self._validation_loaders
 
     def __setattr__(self, name: str, value: Any) -> None:
         super().__setattr__(name, value)
@@ -66,9 +78,12 @@ class DataModule(LightningDataModule):
         return self._epochs
 
     def _validation_loaders(self) -> Any:
-        """The split's, and after it any that a subclass gives."""
+        """The split's, and after it any that a subclass gives. It may also place the split itself."""
+        self._has_given_split = False
         hook = type(self).val_dataloader
         others = None if hook is LightningDataModule.val_dataloader else hook(self)
+        if self._has_given_split:
+            return others
         if isinstance(others, CombinedLoader):
             others = others.iterables
         if others is None:
@@ -77,6 +92,8 @@ class DataModule(LightningDataModule):
 
     def _validation_loader(self) -> ValidationLoader:
         assert self.trainer, "only a Trainer can ask for this loader"
+        assert self._validation is not None, "the hook is there only with a split"
+        self._has_given_split = True
         callbacks = self.trainer.callbacks  # type: ignore[attr-defined]
         if not any(isinstance(it, _ExactMeans) for it in callbacks):
             callbacks.append(_ExactMeans())
@@ -141,6 +158,19 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
     states += checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
     names = {it.name for it in fields(Position)}
     return next(({"reshuffle": it} for it in states if isinstance(it, dict) and it.keys() == names), {})
+
+
+def _with_its_own_index(loop: Any, kwargs: Any, batch: Any, batch_idx: int) -> Any:
+    """Gives `training_step` a leading batch under the index that it had, at which it took no step."""
+    if batch_idx < 0:
+        batch_idx %= loop.trainer.num_training_batches
+    return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
+
+
+def _is_read_by_a_hook() -> bool:
+    """And not for the Trainer's own loop, which may read through a wrapper or on its thread."""
+    modules = modules_at_work()
+    return "lightning.pytorch.trainer.call" in modules and "lightning.pytorch.loops.fetchers" not in modules
 
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:
@@ -219,7 +249,7 @@ class _TrainerLoader(EpochLoader):
         while True:
             start = self._start
             yield from self._rest_of_epoch()
-            if start.epoch >= self._loop_epoch or not is_read_by("lightning."):
+            if start.epoch >= self._loop_epoch or _is_read_by_a_hook():
                 return
             if self._start is start:
                 self._move_past()
@@ -252,7 +282,10 @@ class _TrainerLoader(EpochLoader):
             return False
         batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
         is_through = self._pass is not None and batches >= trainer.num_training_batches
-        return is_through and work.passes > work.passes_at_step and not self._position().is_over
+        # One that has taken no step in the whole epoch may change its weights itself.
+        at = self._position()
+        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == self._start.epoch
+        return is_through and has_stepped and work.passes > work.passes_at_step
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
@@ -285,6 +318,7 @@ class _TrainerLoader(EpochLoader):
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:
             loop.epoch_loop.restarting = True
+            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:

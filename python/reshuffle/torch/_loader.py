@@ -100,6 +100,11 @@ class FetchFinder:
         return self._reads_ours[fetch.fetcher]
 
 
+def stateful_fetch() -> Fetch | None:
+    """The fetch on this thread's stack. Saves the look if the program can have no StatefulDataLoader."""
+    return next(_fetches(_stack()), None) if "torchdata.stateful_dataloader" in sys.modules else None
+
+
 def current_iterator(top: FrameType | None = None) -> Any:
     """The DataLoader's iterator on the call stack, if there is one. See `current_loader`."""
     return next((it for it in _loader_objects(top) if isinstance(it, _BaseDataLoaderIter)), None)
@@ -194,6 +199,10 @@ def is_read_by(package: str) -> bool:
     """Whether the code that asks for a batch is that package's."""
     frame = next(callers(), None)
     return frame is not None and _module(frame).startswith(package)
+
+
+def modules_at_work() -> set[str]:
+    return set(map(_module, _stack()))
 
 
 def current_place() -> int:
