@@ -240,6 +240,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
 - [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
+- [An install ended a launch that was gathering](bug-an-install-ended-a-launch.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 
 ### A worker and its disk

@@ -254,13 +254,17 @@ def test_a_change_of_membership_outlives_a_start_that_failed(up, corpus, tmp_pat
         assert larger.status()["members"] == larger.workers
 
 
-def test_up_takes_more_workers_though_its_master_has_lost_the_record(up, corpus, tmp_path):
-    with up(2) as first:
+@pytest.mark.parametrize(("before", "after", "lost"), [(2, 5, []), (3, 2, ["workers/w0"])])
+def test_up_takes_other_workers_though_its_master_has_lost_the_record(
+    up, corpus, tmp_path, before, after, lost
+):
+    with up(before) as first:
         first.epoch(3)
-    shutil.rmtree(first.run / "masters")
-    with Cluster(tmp_path / "corpus", first.run, 5) as larger:
-        assert larger.status()["epoch"] == 3
-        assert_whole(larger.epoch(4), corpus)
+    for folder in ["masters", *lost]:
+        shutil.rmtree(first.run / folder)
+    with Cluster(tmp_path / "corpus", first.run, after) as again:
+        assert again.status()["epoch"] == 3
+        assert_whole(again.epoch(4), corpus)
 
 
 def test_garbage_on_every_port_harms_nobody(up, corpus):

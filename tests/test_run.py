@@ -333,6 +333,27 @@ def test_a_launch_finds_its_folders_by_the_notes_of_the_first_release(site, corp
         assert f"logs are in {machine.dir}/run-{int(not is_a_trial)}" in machine.log.read_text()
 
 
+def test_a_survivor_passes_over_the_folder_in_which_it_was_tried_alone(site, corpus):
+    train(job := site.launch("ab"), 0, corpus)
+    site.new_port()
+    train(trial := site.launch("b"), 0, corpus)
+    finish(job + trial)
+    assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_the_program_may_be_installed_again_while_the_machines_gather(site, corpus, tmp_path):
+    def install():
+        shutil.copy(shutil.which("reshuffle"), tmp_path / "new")
+        (tmp_path / "new").rename(tmp_path / "bin/reshuffle")
+
+    (tmp_path / "bin").mkdir()
+    install()
+    head = site.start("a", NNODES=2, NODE_RANK=0, PATH=f"{tmp_path}/bin:{os.environ['PATH']}")
+    wait_until((head.dir / "run-0").exists, "it runs")
+    install()
+    train([head, site.start("b", NNODES=2, NODE_RANK=1)], 0, corpus)
+
+
 def test_a_dir_with_two_jobs_stands_for_the_only_one_that_runs_or_for_neither(site, corpus, tmp_path):
     def first_slice(folder):
         argv = ["reshuffle", "slice", tmp_path / folder, "--epoch", "0", "--worker", "w0"]

@@ -145,6 +145,13 @@ pub fn path_text(path: &Path) -> anyhow::Result<String> {
     path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
 }
 
+/// Where this program is installed. Linux marks the path once an install has replaced the file.
+pub fn program() -> io::Result<std::path::PathBuf> {
+    let path = env::current_exe()?;
+    let replaced = path.to_str().and_then(|text| text.strip_suffix(" (deleted)")).filter(|_| !path.exists());
+    Ok(replaced.map_or_else(|| path.clone(), Into::into))
+}
+
 /// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.
 pub fn restart() -> io::Error {
     // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.

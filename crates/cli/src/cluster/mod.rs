@@ -119,10 +119,10 @@ impl Cluster {
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        // A master that has lost its record takes it only from workers that are most of its first members.
+        // A master that has lost its record takes it only from workers whose members are its own, or most of them.
         let count = nodes.workers.names().len();
-        let founders = workers_before
-            .filter(|before| (1..count).contains(before) && cluster.folder.recorded_scheme().is_none());
+        let founders =
+            workers_before.filter(|&before| before > 0 && cluster.folder.recorded_scheme().is_none());
         cluster.start_masters(&corpus_args, job, nodes, founders.unwrap_or(count))?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
@@ -214,7 +214,7 @@ impl Cluster {
 
     fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {
         let dir = matches!(role, "master" | "worker").then(|| self.folder.node_dir(role, name));
-        let mut argv = vec![path_text(&std::env::current_exe()?)?, role.into(), "--name".into(), name.into()];
+        let mut argv = vec![path_text(&host::program()?)?, role.into(), "--name".into(), name.into()];
         if let Some(dir) = &dir {
             argv.extend(["--dir".into(), path_text(dir)?]);
         }

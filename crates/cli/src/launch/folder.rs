@@ -29,6 +29,7 @@ use reshuffle_wire::{access::Role, control::JobState, control::LaunchId};
 
 use super::{
     job::Request,
+    place::Place,
     rendezvous::protocol::{Job, LastLaunch, Origin, Released, Standing},
     wait::Wait,
 };
@@ -56,7 +57,7 @@ pub struct MachineFolder {
 impl MachineFolder {
     /// Takes a folder under `root` that neither another `run` nor any node holds. Of several, it prefers those of the
     /// job that is asked for, then those that this rank had last, and then the first.
-    pub(super) fn claim(root: Option<&Path>, request: &Request, rank: Option<u32>) -> Result<Self> {
+    pub(super) fn claim(root: Option<&Path>, request: &Request, place: &Place) -> Result<Self> {
         let mode = if root.is_some() { 0o755 } else { 0o700 };
         let root = std::path::absolute(root.map_or_else(default_root, Path::to_owned))?;
         create_folder(&root, mode).map_err(|error| {
@@ -76,8 +77,11 @@ impl MachineFolder {
             its_own.filter_map(|(_, last)| request.likeness(job, last.origin.as_ref())).max()
         };
         let with_merit = |(number, last): &(u32, LastLaunch)| {
-            let merit = (likeness(last.job), last.rank == rank);
-            (merit != (None, false)).then_some((Reverse(merit), *number))
+            let (likeness, had_our_rank) = (likeness(last.job), last.rank == place.rank);
+            // A machine that is tried alone has rank 0, as a survivor may have now.
+            let was_with_others = likeness.is_some() && place.machines.max > 1 && last.members.count() > 1;
+            let merit = (likeness, was_with_others, had_our_rank);
+            (likeness.is_some() || had_our_rank).then_some((Reverse(merit), *number))
         };
         let preferred: BTreeSet<_> = known.iter().filter_map(with_merit).collect();
         let paths = preferred.into_iter().map(|(_, number)| number).chain(0..).map(numbered);

@@ -116,7 +116,7 @@ impl Keeper {
         let id = host::random().to_string();
         let scripts_groups = children().chain([getpid()]).map(group_of).collect();
         set_child_subreaper(Some(getpid()))?;
-        let mut keeper = Command::new(std::env::current_exe()?);
+        let mut keeper = Command::new(host::program()?);
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
         let (keepers_end, signals) = io::pipe()?;
         keeper.args(["--signals", &keepers_end.as_raw_fd().to_string()]);

@@ -82,7 +82,7 @@ impl Launch {
         if let Some(dir) = &args.dir {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
-        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), place.rank)?;
+        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), &place)?;
         let security = args.security.load(&[Role::Worker])?;
         Ok(Self { args, place, folder, security, is_gathering })
     }
@@ -166,7 +166,7 @@ impl Launch {
 /// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
 fn start_over() -> Result<u8> {
     logging::warning("a machine was lost as the launch began; launching again with those that are left");
-    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
+    Err(Command::new(host::program()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
 }
 
 /// The address that stands for all of this machine's, in the same family.

@@ -48,12 +48,8 @@ impl Nodes {
     pub fn start(launch: &Launch, start: &Start) -> Result<Self> {
         let mut nodes = Vec::new();
         for (role, name, args) in launch.node_arguments(start)? {
-            let mut argv = vec![
-                path_text(&std::env::current_exe()?)?,
-                role.name().into(),
-                "--name".into(),
-                name.clone(),
-            ];
+            let mut argv =
+                vec![path_text(&crate::host::program()?)?, role.name().into(), "--name".into(), name.clone()];
             argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
             argv.extend(launch.args.security.to_args(role)?);
             let entry = NodeEntry {
