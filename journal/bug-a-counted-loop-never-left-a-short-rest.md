@@ -8,9 +8,12 @@ Found by a tester of the loader's fixes. Case: `counted_loop_never_leaves_a_resu
 
 **Fix.** A pass is over once each of its batches has had a backward pass. For a single batch the program must also have called `next_pass_length`, since a warm-up on `next(iter(loader))` makes the same calls otherwise.
 
-**Cost.** A warm-up with backward passes on exactly the two or three batches that are left now uses them up, as one that asked for more already did. `set_epoch` gives them back.
+A tester of this fix found that a warm-up on just the batches that were left now used them up (`warm_up_uses_up_a_resumed_rest`). That its gradients are dropped does not tell it from a loop that drops an epoch's last.
+But it comes before the loop. So when a resumed loop starts at `next_epoch`, earlier passes of up to three batches with no step are forgotten.
 
-**Test.** `test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step` in `test_epoch_loader.py`.
+**Cost.** Before a loop that starts neither at `next_epoch` nor with `set_epoch`, such a warm-up uses up the rest, as one that asked for more already did.
+
+**Tests.** `test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step` and `test_what_comes_before_the_loop_does_not_use_up_a_short_rest` in `test_epoch_loader.py`.
 
 ## Still open
 

@@ -1255,6 +1255,21 @@ def test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step(open_da
         assert first.stepped_on + train(1, state)[0].model.trained_on == order
 
 
+@pytest.mark.parametrize("warms_up", [False, True])
+@pytest.mark.parametrize(("left", "asked"), [(1, 1), (3, 3), (2, 3)])
+def test_what_comes_before_the_loop_does_not_use_up_a_short_rest(open_dataset, order, left, asked, warms_up):
+    loader, loop = resumed_after(13 - left, open_dataset), Loop()
+    loader.next_pass_length()
+    for batch in islice(loader, asked):
+        if warms_up:
+            loop.backward(batch)
+    loop.model.trained_on.clear()
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    assert loop.stepped_on == order[8 * (13 - left) :]
+
+
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
     loader = resumed_after(12, open_dataset)
     Loop().backward(next(iter(loader)))

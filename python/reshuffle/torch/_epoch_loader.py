@@ -57,6 +57,7 @@ class EpochLoader:
         self._loaded: Position | None = None
         # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
+        self._awaits_loop = False  # from a resume until a loop starts at `next_epoch`
         # The package of the trainer that leads, and for a replica the first batches from a position, pickled.
         self._leader = ""
         self._for_peeks: tuple[Position | None, list[bytes]] = None, []
@@ -64,10 +65,12 @@ class EpochLoader:
     @property
     def next_epoch(self) -> int:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
-        # A loop that starts here has a pass to spare for batches that had no step, and may have no other.
-        if self._loop_epoch and is_start_of_a_loop("next_epoch"):
+        is_resuming = self._awaits_loop and (self._loop_epoch or self._position() == self._loaded)
+        if is_resuming and is_start_of_a_loop("next_epoch"):
+            self._readers.forget_peeks()
             self._undo_peek_beyond()
-            self._loop_epoch = 0
+            # This loop has a pass to spare for batches that had no step, and may have no other.
+            self._loop_epoch, self._awaits_loop = 0, False
         epoch = self._next_epoch()
         return max(epoch, self._loop_epoch)
 
@@ -182,6 +185,7 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
+        self._awaits_loop = True
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:

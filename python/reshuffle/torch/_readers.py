@@ -184,6 +184,13 @@ class Readers:
         self._look()
         self._readers, self._trainer = [], None
 
+    def forget_peeks(self) -> None:
+        """Before the loop starts, a few batches with no step were a peek or a warm-up, also the last."""
+        self._look()
+        if self._sees_steps and not self._trainer:
+            done = [it for it in self._readers if it.has_left_its_loop or it.pace.passes >= it.taken]
+            self._readers = [it for it in self._readers if it not in done or it.taken > PEEK_BATCHES]
+
     @contextmanager
     def open(self, over: Pass) -> Iterator[Reader]:
         self._look()
