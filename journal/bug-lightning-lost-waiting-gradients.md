@@ -10,10 +10,12 @@ To finish the earlier epoch instead would run its last hooks twice, and so step 
 A tester of this fix found three faults. Under the index -1 a module took an extra step, which ran a scheduler out: `training_step` now gets the index that a batch first had.
 Behind a wrapper the Trainer's pass was taken for a peek, and ended with those batches. And a module that changes its weights itself kept its position at the start of the run, so the position stays behind only after a step in that epoch.
 
+Another found that a resume validated once more, at that index, which made `EarlyStopping` end a run too soon. No validation now follows a leading batch. And none leads if its gradients were dropped, as Lightning does before it validates.
+
 **Still open.** A module with no step in a whole epoch may be accumulating, or may change its weights itself. It is taken for the first in mid-epoch, and for the second at the end.
 
-**Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. A validation that goes by that number runs once more. The resume fetches the earlier epoch again.
+**Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. Lightning's total of batches counts them twice, as it does any that a resume reads again. The resume fetches the earlier epoch again.
 
-**Tests.** `test_lightning_resumes_gradients_that_wait_for_the_next_epoch`, and `lightning_by_hand` in `test_stop_and_resume.py`.
+**Tests.** `test_lightning_resumes_gradients_that_wait_for_the_next_epoch`, `test_lightning_validates_no_more_often_after_waiting_gradients`, and `lightning_by_hand` in `test_stop_and_resume.py`.
 
-**Cases.** `lightning_manual_accumulation_loses_batches`.
+**Cases.** `lightning_manual_accumulation_loses_batches`, `lightning_resume_validates_once_more`.

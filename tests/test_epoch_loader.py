@@ -1439,16 +1439,62 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
             loader = super().train_dataloader()
             return Wrapper(loader) if way == "wrapped" else loader
 
-    def fit(checkpoint=None):
+    def fit(checkpoint=None, stops=(2,)):
         limit = 7 if way == "limited" else 1.0
         options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
-        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
-        trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        trainer, module = lightning.Trainer(accelerator="cpu", **options), ByHand()
+        for epochs in stops:
+            trainer.fit_loop.max_epochs = epochs
+            trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.ends.item()
 
     unbroken = fit()
     for name in ("epoch0", "epoch1") if way == "no steps" else ("epoch0", "batch0", "batch5", "epoch1"):
         assert fit(tmp_path / f"{name}.ckpt") == unbroken, name
+    assert fit(stops=(1, 2)) == unbroken
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("every_n_epochs", [1, 2])
+def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset, tmp_path, every_n_epochs):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.steps = torch.nn.Parameter(torch.zeros(101))
+            self.register_buffer("validations", torch.zeros(()))
+
+        def training_step(self, batch, batch_idx):
+            self.manual_backward(-self.steps[batch["x"]].sum())
+            if (batch_idx + 1) % 5 == 0:
+                self.optimizers().step()
+                self.optimizers().zero_grad()
+
+        def validation_step(self, _):
+            self.validations += not self.trainer.sanity_checking
+
+        def on_train_epoch_end(self):
+            self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    class Data(DataModule):
+        def val_dataloader(self):
+            return DataLoader([0])
+
+    def fit(checkpoint=None):
+        options = {"logger": False, "enable_checkpointing": False, "check_val_every_n_epoch": every_n_epochs}
+        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
+        trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        return module.steps.tolist(), module.validations.item()
+
+    assert fit() == fit(tmp_path / "epoch0.ckpt")
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -167,6 +167,11 @@ def _with_its_own_index(loop: Any, kwargs: Any, batch: Any, batch_idx: int) -> A
     return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
 
 
+def _is_validation_due(loop: Any, *arguments: Any) -> bool:
+    """Not after a leading batch, though -1 looks like the last index of any interval."""
+    return loop.batch_idx >= 0 and bool(type(loop)._should_check_val_fx(loop, *arguments))
+
+
 def _is_read_by_a_hook() -> bool:
     """And not for the Trainer's own loop, which may read through a wrapper or on its thread."""
     modules = modules_at_work()
@@ -285,7 +290,11 @@ class _TrainerLoader(EpochLoader):
         # One that has taken no step in the whole epoch may change its weights itself.
         at = self._position()
         has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == self._start.epoch
-        return is_through and has_stepped and work.passes > work.passes_at_step
+        if not (is_through and has_stepped and work.passes > work.passes_at_step):
+            return False
+        # Before a validation Lightning drops them for good. Those that a new fit drops are to be made again.
+        is_new_fit = trainer.fit_loop._combined_loader is None
+        return is_new_fit or any(it.grad is not None for it in trainer.lightning_module.parameters())
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
@@ -319,6 +328,7 @@ class _TrainerLoader(EpochLoader):
         elif self._start.epoch < self._loop_epoch:
             loop.epoch_loop.restarting = True
             loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
+            loop.epoch_loop._should_check_val_fx = partial(_is_validation_due, loop.epoch_loop)  # type: ignore[method-assign]
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:
