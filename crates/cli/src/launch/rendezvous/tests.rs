@@ -204,10 +204,10 @@ fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
 
 #[test]
 fn a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch() {
-    for heard in [&[0, 1][..], &[0, 1, 2]] {
+    for (last_to_come, heard) in [(1, &[0, 1][..]), (2, &[0, 1]), (2, &[0, 1, 2])] {
         let mut meeting = Meeting::new("2:4");
         meeting.arrive(0);
-        for machine in 1..=2 {
+        for machine in 1..=last_to_come {
             meeting.say(machine, &ToHead::Arrive(after(machine, 1, Vec::new()).into(), None));
         }
         meeting.pass(LAST_CALL.as_secs() + 1, heard, &Stage::Waiting);
