@@ -23,6 +23,11 @@ Seed 1294000359 was an eighth, under multicast. Senders end all fetches as an ea
 its urgent fetches to one sender of three, and another's ordinary fetch waited there for 22 s. Fetches that were open at an early start now count against no sender, at no cost:
 `a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over`, in `worker/receive/tests.rs`.
 
+Seed 2081001019 was a ninth, under `peers`, found by a sweep. Fetches grow with the round trip, and a queue looks like one. Those that were made just before an early release held up to eight samples each, and not in reading order.
+A first read whose sample was in one waited 15 s behind all the others. Fetches now keep their least size from when an early start is asked for until it is released: `fetches_are_short_until_an_early_start_is_released`, in `worker/receive/tests.rs`.
+Meanwhile a worker fetches at most 4 MiB a round trip, which costs time where the corpus is far away. To fetch such a sample a second time, urgently, would have broken the promise of the same bytes.
+This too only thins the tail. With the limit at 10 s in place of 15, 7 of 1,000 such jobs fail, where 17 did.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.

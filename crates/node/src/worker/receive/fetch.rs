@@ -107,8 +107,7 @@ impl Fetcher {
     }
 
     fn batch_bytes(&self, least_bytes: u64) -> u64 {
-        (self.window.window_bytes() / FETCHES_AT_ONCE as u64)
-            .clamp(least_bytes.clamp(1, LEAST_FETCH_BYTES), MOST_FETCH_BYTES)
+        (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(least_bytes, MOST_FETCH_BYTES)
     }
 
     pub fn lacks_room(&self, cache: &SampleCache) -> bool {
@@ -217,9 +216,13 @@ impl Fetcher {
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
         let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
         let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
-        let least_bytes =
-            if reading.early_start.is_some() { slice_bytes / FETCHES_A_SLICE } else { u64::MAX };
-        let batch_bytes = self.batch_bytes(least_bytes);
+        let least_early_bytes = (slice_bytes / FETCHES_A_SLICE).clamp(1, LEAST_FETCH_BYTES);
+        let batch_bytes = match reading.early_start {
+            None => self.batch_bytes(LEAST_FETCH_BYTES),
+            // These are not yet in reading order, and a first read whose sample is in one must wait for all before it.
+            Some(EarlyStart::Asked) => least_early_bytes,
+            Some(_) => self.batch_bytes(least_early_bytes),
+        };
         let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
         let (mut samples, mut bytes) = (Vec::new(), 0);
         while bytes < batch_bytes

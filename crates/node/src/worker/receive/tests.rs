@@ -42,8 +42,13 @@ impl Receiver {
     }
 
     fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
+        self.fetches_while(Reading::default(), now, rig)
+    }
+
+    fn fetches_while(&mut self, reading: Reading, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
         let mut out = Outbox::default();
-        self.turn(now, rig, &mut out);
+        self.poll_transport(now, || ToRelay::Ping, &rig.cache, &mut out);
+        self.poll(now, reading, &mut rig.cache, &mut out);
         let fetch = |action: &Action| match action {
             Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
                 Ok(ToRelay::Fetch { number, wanted }) => Some((number, wanted)),
@@ -97,6 +102,23 @@ fn fetches_grow_while_the_round_trip_is_the_limit() {
         }
     }
     assert_eq!(each_round_trip, [4, 8, 16, 32, 32, 8, 0]);
+}
+
+#[test]
+fn fetches_are_short_until_an_early_start_is_released() {
+    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
+    let (mut receiver, mut now) = (Receiver::connected(rig), Time::ZERO);
+    let (asked, released) = (Some(EarlyStart::Asked), Some(EarlyStart::Released));
+    let each_round_trip = [None, None, None, asked, asked, released, released].map(|early_start| {
+        let fetches = receiver.fetches_while(Reading { early_start, ..Reading::default() }, now, rig);
+        now += ms(150);
+        for &(number, ref wanted) in &fetches {
+            wanted.samples.iter().for_each(|&sample| rig.deliver(sample, 0));
+            receiver.hear(now, &FromRelay::Fetched { number }, rig);
+        }
+        fetches.iter().map(|(_, wanted)| wanted.samples.len()).sum::<usize>()
+    });
+    assert_eq!(each_round_trip, [4, 8, 16, 4, 4, 8, 16]);
 }
 
 /// A worker that has heard all but the first frame of a block.
