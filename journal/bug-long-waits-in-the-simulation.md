@@ -36,3 +36,11 @@ A block of one datagram got one shard of parity, and then one more. If both were
 Now the sender counts who has asked. From the second round of parity on, it adds a spare shard for every eight of them, up to 16 (`wire/src/repair/sent.rs`). That costs at most an eighth of the copies that it is likely to save, in each round, and
 nothing where fewer than eight have asked, as under `ring`. More rounds of parity would have made a worker that multicast does not reach wait longer.
 The test is `a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers`, in `wire/src/repair/tests.rs`.
+
+## Two mistakes of the judges
+
+Both were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
+
+Seed 1081000293 was called stuck, and was only slow. Its cap of 350 bit/s was chosen for a corpus of one sample, of 29 bytes. The rest of an epoch gave that sample to each of 17 workers, at 166 bytes a fetch, and their pings took half of the link.
+That is 129 s with nothing lost, against a deadline of 120. The allowance for such repeats left out a rest that was released early, and all but the samples' own bytes.
+It now covers both, at the 100 bytes a sample that the cap is chosen by. In return it is earned only by repeats that have crossed the link, so a job that is stuck no longer gets any.

@@ -14,7 +14,7 @@ use crate::{
     faults::Fault,
     judge::{Verdict, ensure},
     network::Host,
-    scenario::{FaultMix, Scenario},
+    scenario::{FaultMix, OVERHEAD_BYTES, Scenario},
     trace::Trace,
     world::World,
 };
@@ -185,6 +185,7 @@ impl World {
         let deadline = EPOCH_DEADLINE * self.scenario.slowdown;
         for _ in 0..EPOCHS_TO_FINISH {
             let (before, began) = (self.releases(), self.now);
+            let sent = (self.judge.link.payload_bytes, self.judge.link.blocks);
             let is_whole = |world: &Self| world.releases() > before || !world.launcher.borrow().is_filling;
             let is_whole = self.run_until(began + deadline, is_whole)?;
             ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
@@ -192,7 +193,7 @@ impl World {
             let filling = (self.now - began).min(self.scenario.long_pass.unwrap_or_default());
             let is_released = self
                 .run_until(began + filling + deadline, |world| world.releases() > before)?
-                || self.run_until(self.now + self.time_for_repeats(), |world| world.releases() > before)?;
+                || self.run_while_repeats_cross(sent, |world| world.releases() > before)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
         let before = self.releases();
@@ -203,16 +204,30 @@ impl World {
     }
 
     /// The cap is chosen for one pass. But the rest of an epoch may give a sample to each of far more members than the
-    /// corpus has samples, and on so slow a link their pings take half of it.
-    fn time_for_repeats(&self) -> Duration {
+    /// corpus has samples, and on so slow a link their pings take half of it. Only what has crossed since the link's
+    /// counts were `sent` earns time, so a job that is stuck earns none.
+    fn run_while_repeats_cross(
+        &mut self,
+        sent: (u64, u64),
+        done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, String> {
         let record = self.leader.and_then(|leader| self.ledger_store(leader).borrow().record.clone());
-        let state =
-            record.map(|it| it.state).filter(|it| it.coming().is_some_and(|it| it.checkpoint.is_some()));
-        let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else {
-            return Duration::ZERO;
-        };
+        let state = record.map(|it| it.state).filter(|state| {
+            state.coming().is_some_and(|it| it.checkpoint.is_some())
+                || state.release.as_ref().is_some_and(|it| it.checkpoint.is_some())
+        });
+        let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else { return Ok(false) };
         let repeats = u64::from(state.roster.members.count().saturating_sub(state.spec.sizes.samples()));
-        Duration::from_secs(2 * 8 * repeats * state.spec.sizes.largest() / cap)
+        let began = self.now;
+        loop {
+            let link = &self.judge.link;
+            let bytes = (link.payload_bytes - sent.0).min(repeats * state.spec.sizes.largest())
+                + (link.blocks - sent.1).min(repeats) * OVERHEAD_BYTES;
+            let deadline = began + Duration::from_secs(2 * 8 * bytes / cap);
+            if self.now >= deadline || self.run_until(deadline, &done)? {
+                return Ok(done(self));
+            }
+        }
     }
 
     fn all_have_read(&self) -> bool {

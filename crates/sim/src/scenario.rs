@@ -45,6 +45,9 @@ pub const FIRST_OPERATOR_SEED: u64 = 8_000_000_000;
 /// In jobs from this seed on, workers that were replaced wake and call a master.
 pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
 
+/// What a sample is reckoned to take on the link beside its own bytes.
+pub const OVERHEAD_BYTES: u64 = 100;
+
 /// In each transport's range of seeds, jobs from this one on are launched again and again.
 pub const FIRST_LAUNCH_SEED: u64 = 500_000_000;
 
@@ -301,7 +304,8 @@ impl Scenario {
             }
         }
 
-        let pass_bits = 8.0 * (corpus_bytes + 100 * u64::from(scenario.spec.sizes.samples())) as f64;
+        let pass_bits =
+            8.0 * (corpus_bytes + OVERHEAD_BYTES * u64::from(scenario.spec.sizes.samples())) as f64;
         let rate = (pass_bits / random.millis(50..3000).as_secs_f64()) as u64;
         scenario.link.bits_per_second = (!random.one_in(4)).then_some(rate);
         scenario.link.repair = random.pick(&[RepairMode::Parity, RepairMode::Resend]);

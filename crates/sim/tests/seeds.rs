@@ -188,6 +188,11 @@ fn parity_that_is_lost_for_many_workers_does_not_fill_a_slow_link_with_copies() 
     assert_eq!(run(1_031_010_309).err(), None);
 }
 
+#[test]
+fn repeats_in_a_rest_that_was_released_early_may_take_their_time_on_a_slow_link() {
+    assert_eq!(run(1_081_000_293).err(), None);
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
     assert_eq!(faults_of_passing(seeds), Fault::ALL);
 }

@@ -35,6 +35,8 @@ pub struct LinkWatch {
     /// In all, up to each release.
     pub payload_by_release: Vec<u64>,
     pub payload_bytes: u64,
+    /// How many blocks have carried those.
+    pub blocks: u64,
     /// Makes blocks of the frames that senders send straight to workers.
     assembler: Assembler,
     /// Absent if faults may let two masters hand it out.
@@ -56,6 +58,7 @@ impl LinkWatch {
             link_bytes,
             payload_by_release,
             payload_bytes,
+            blocks: 0,
             assembler,
             cap_bits_per_second,
             free_at,
@@ -82,6 +85,7 @@ impl LinkWatch {
             (Host::Sender(_), Host::Relay(_)) => match message::decode_head(body) {
                 Ok((ToRelay::Burst(envelope), _)) => {
                     self.payload_bytes += u64::from(envelope.payload_bytes);
+                    self.blocks += 1;
                     true
                 }
                 _ => false,
@@ -115,6 +119,7 @@ impl LinkWatch {
             && let Ok((_, header_bytes)) = Header::parse(&block)
         {
             self.payload_bytes += (block.len() - header_bytes) as u64;
+            self.blocks += 1;
         }
     }
 
