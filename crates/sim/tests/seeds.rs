@@ -193,6 +193,11 @@ fn repeats_in_a_rest_that_was_released_early_may_take_their_time_on_a_slow_link(
     assert_eq!(run(1_081_000_293).err(), None);
 }
 
+#[test]
+fn a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back() {
+    assert_eq!(run(8_081_006_229).err(), None);
+}
+
 fn assert_all_pass(seeds: std::ops::Range<u64>) {
     assert_eq!(faults_of_passing(seeds), Fault::ALL);
 }

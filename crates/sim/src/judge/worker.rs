@@ -89,6 +89,8 @@ struct Knowledge {
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
     /// The latest of each local rank.
     asks: BTreeMap<u16, Wish>,
+    /// The ranks that have been given a slice, and have asked for none since.
+    reading_ranks: BTreeSet<u16>,
     /// Those that have no answer yet, on connections that are still open.
     waiting: BTreeMap<End, (u16, Wish)>,
     /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
@@ -213,13 +215,7 @@ impl WorkerWatch {
     /// What must hold between any two turns of the worker.
     pub fn check_folder(&mut self) -> Verdict {
         let known = &self.process;
-        // Once the members have changed, to ask for an earlier release's epoch is to ask for another slice of it.
-        let is_unambiguous = |held: &&Release| {
-            known.release.as_ref().is_some_and(|last| {
-                last == *held || last.members == held.members && known.roster.as_ref() == Some(&held.members)
-            })
-        };
-        if let Some(release) = known.handed_over.as_ref().filter(is_unambiguous) {
+        if let Some(release) = &known.handed_over {
             ensure!(
                 self.leases.get(&self.lease_file.load(Relaxed)) == Some(release),
                 "barrier: {} revokes the lease on {release:?} before all its ranks have asked for another",
@@ -387,6 +383,7 @@ impl WorkerWatch {
             let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
             known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
             known.waiting.insert(at, (rank.index, wish));
+            known.reading_ranks.remove(&rank.index);
         }
         known.follow_the_ranks(self.setup.ranks);
         known.requests.insert(at, (request, 0));
@@ -446,7 +443,7 @@ impl WorkerWatch {
                     "promise 1: {} answers {request:?} from an earlier release than the other members do",
                     self.name
                 );
-                self.process.waiting.remove(&from);
+                self.process.reading_ranks.extend(self.process.waiting.remove(&from).map(|(rank, _)| rank));
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
             }
@@ -668,7 +665,14 @@ impl Knowledge {
         let too_late =
             self.waiting.iter().filter(|(_, (_, wish))| given_up.clone().any(|it| self.is_met_by(wish, it)));
         let too_late = Vec::from_iter(too_late.map(|(&end, _)| end));
-        if self.handed_over.as_ref().is_some_and(is_left) {
+        // Once the members have changed, to ask for an earlier release's epoch is to ask for another slice of it.
+        let is_superseded = |held: &Release| {
+            self.release.as_ref().is_none_or(|last| {
+                last != held && (last.members != held.members || self.roster.as_ref() != Some(&held.members))
+            })
+        };
+        let all_ask = self.reading_ranks.is_empty();
+        if self.handed_over.as_ref().is_some_and(|held| is_left(held) || all_ask && is_superseded(held)) {
             self.handed_over = None;
         }
         self.too_late.extend(too_late);
