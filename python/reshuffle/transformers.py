@@ -62,7 +62,7 @@ def _has_the_default_causal_loss(model: Any) -> bool:
     """As GPT-2 has. The stock Trainer then counts each row's first label, which is never predicted."""
     model = extract_model_from_parallel(model, keep_torch_compile=False)
     model = model.get_base_model() if hasattr(model, "get_base_model") else model
-    is_causal = any(it.__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values() for it in type(model).__mro__)
+    is_causal = type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
     return is_causal and getattr(model, "loss_type", None) is None
 
 
@@ -100,10 +100,13 @@ class ReshufflePosition(TrainerCallback, ExportableState):
         self._loader = objects["train_dataloader"]
 
     def on_train_end(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
-        self.write_to(state)
+        # Nobody has asked for a state yet, so a subclass's wrapper must not get the chance to refuse.
+        if isinstance(self._loader, EpochLoader):
+            self.write_to(state)
 
     def write_to(self, state: TrainerState) -> None:
-        cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
+        if hasattr(self._loader, "state_dict"):
+            cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
 
     def state(self) -> dict[str, Any]:
         return {"args": {}, "attributes": {}, "loader": self._loader and self._loader.state_dict()}
@@ -218,7 +221,8 @@ class Trainer(transformers.Trainer):
         """Makes a loss the mean over this rank's own labels, whether or not the model takes their count."""
         before = self.args.average_tokens_across_devices, self._loss_shifts_labels
         self.args.average_tokens_across_devices = False
-        self._loss_shifts_labels |= _has_the_default_causal_loss(self.model)
+        if self.compute_loss_func is None and type(self).compute_loss is transformers.Trainer.compute_loss:
+            self._loss_shifts_labels |= _has_the_default_causal_loss(self.model)
         try:
             yield
         finally:
