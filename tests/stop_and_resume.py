@@ -408,9 +408,7 @@ def with_lightning(run, by_hand=False):
 
         def training_step(self, batch, batch_idx):
             self.manual_backward(self.model(**batch)["loss"])
-            is_last = self.trainer.is_last_batch and (
-                self.current_epoch == EPOCHS - 1 or batch_idx < run.accumulation
-            )
+            is_last = self.trainer.is_last_batch and self.current_epoch == EPOCHS - 1
             if (batch_idx + 1) % run.accumulation == 0 or is_last:
                 self.optimizers().step()
                 self.optimizers().zero_grad()
