@@ -23,6 +23,11 @@ Seed 1294000359 was an eighth, under multicast. Senders end all fetches as an ea
 its urgent fetches to one sender of three, and another's ordinary fetch waited there for 22 s. Fetches that were open at an early start now count against no sender, at no cost:
 `a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over`, in `worker/receive/tests.rs`.
 
+Seed 2081001019 was a ninth, under `peers`, found by a sweep. Fetches grow with the round trip, and a queue looks like one. Those that were made just before an early release held up to eight samples each, and not in reading order.
+A first read whose sample was in one waited 15 s behind all the others. Fetches now keep their least size from when an early start is asked for until it is released: `fetches_are_short_until_an_early_start_is_released`, in `worker/receive/tests.rs`.
+Meanwhile a worker fetches at most 4 MiB a round trip, which costs time where the corpus is far away. To fetch such a sample a second time, urgently, would have broken the promise of the same bytes.
+This too only thins the tail. With the limit at 10 s in place of 15, 7 of 1,000 such jobs fail, where 17 did.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.
@@ -31,3 +36,14 @@ A block of one datagram got one shard of parity, and then one more. If both were
 Now the sender counts who has asked. From the second round of parity on, it adds a spare shard for every eight of them, up to 16 (`wire/src/repair/sent.rs`). That costs at most an eighth of the copies that it is likely to save, in each round, and
 nothing where fewer than eight have asked, as under `ring`. More rounds of parity would have made a worker that multicast does not reach wait longer.
 The test is `a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers`, in `wire/src/repair/tests.rs`.
+
+## Two mistakes of the judges
+
+Both were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
+
+Seed 1081000293 was called stuck, and was only slow. Its cap of 350 bit/s was chosen for a corpus of one sample, of 29 bytes. The rest of an epoch gave that sample to each of 17 workers, at 166 bytes a fetch, and their pings took half of the link.
+That is 129 s with nothing lost, against a deadline of 120. The allowance for such repeats left out a rest that was released early, and all but the samples' own bytes.
+It now covers both, at the 100 bytes a sample that the cap is chosen by. In return it is earned only by repeats that have crossed the link, so a job that is stuck no longer gets any.
+
+In seed 8081006229 a worker was said to revoke a lease too soon. The members had changed, and all its ranks had asked for the same epoch again, which is to ask for another slice. The judge knew that, and looked away for as long as the members differed.
+When they changed back, it demanded the old lease again. It now demands a lease at all times until every rank has asked, and not afterwards.
