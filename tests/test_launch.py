@@ -1,6 +1,7 @@
 """A launch by `reshuffle run` is the operator's act: its machines are the membership, whatever was before."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -147,6 +148,43 @@ def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, 
     train([successor], 2, corpus)
 
 
+def test_a_trial_does_not_slip_in_as_etcd_comes_back(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    etcd.process.send_signal(signal.SIGSTOP)
+    [trial] = site.launch("c", "--etcd", etcd.url)
+    trial.await_line("waiting for etcd")
+    master = job[0].nodes()["master"]
+    os.kill(master, signal.SIGSTOP)
+    etcd.process.send_signal(signal.SIGCONT)
+    time.sleep(2)  # the trial looks several times
+    trial.cut_power()
+    os.kill(master, signal.SIGCONT)
+    train(job, 1, corpus)
+    assert "this machine is" not in trial.log.read_text()
+
+
+def test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then(site, corpus, etcd):
+    train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    site.new_port()
+    os.kill(job[0].nodes()["master"], signal.SIGSTOP)
+    wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
+    [trial] = site.launch("c", "--etcd", etcd.url, "--launch-timeout", "20s", command=["true"])
+    assert trial.exit_code() == 2
+
+
+def test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_that(site, corpus):
+    for hosts in ("abc", "ca"):
+        run_an_epoch(site, corpus, hosts)
+
+    def ask(host):
+        argv = ["reshuffle", "slice", site.folder / host, "--epoch", "0", "--worker", "w0"]
+        return subprocess.run(argv, capture_output=True, text=True)
+
+    assert "a later launch" in ask("a").stderr
+    assert ask("c").returncode == 0
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):
@@ -223,6 +261,28 @@ def test_a_silent_machine_that_an_operator_has_removed_is_not_added_again(site, 
     wait_until(lambda: presence(names[3]) == "live", "it is back")
     time.sleep(3)
     assert head.status()["members"] == names[:3]
+
+
+def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed_it_all(site, corpus):
+    def start(rank):
+        flags = ["--machines", "3:4", "--machine-rank", rank, "--masters", 2]
+        return site.start("abcd"[rank], *flags, PET_RDZV_CONF="last_call_timeout=1")
+
+    machines = [start(rank) for rank in range(3)]
+    names = train(machines, 0, corpus)
+    masters = re.search(r"reshuffle status (\S+)`", machines[0].log.read_text())[1]
+
+    def members():
+        return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
+
+    machines[1].process.send_signal(signal.SIGSTOP)
+    newcomer = start(3)
+    wait_until(lambda: len(members()) == 4, "the newcomer is a member")
+    train([*machines, newcomer], 1, corpus)
+    subprocess.run(["reshuffle", "members", masters, "remove", "w3"], check=True)
+    machines[1].process.send_signal(signal.SIGCONT)
+    time.sleep(4)  # `run` looks every second
+    assert members() == names
 
 
 def run_an_epoch(site, corpus, hosts, *flags):
