@@ -40,6 +40,12 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 4837325 | with those and the last calm epochs, and no round left out: seeds 920041 to 920058 and 920094 to 920096 | 80 | 496 | 6,522 | none |
 | 4837325 | `--launches`, with all five kinds of trainer: fourteen seeds from 920021 to 920084. Two began under 9c50b6a | 30 | 214 | 587 | D76 in 1, below. Two other reports were of PyTorch's doing |
 | 9c50b6a | `old_machine`, `replaced` and `single_ranks`, seeds 920091 to 920093 | 9 | 40 | 916 | D23 in 3, D11 in 2. None in `old_machine` |
+| 43036d6 | seeds 930001 to 930004 and 930011 to 930014: each transport, with and without etcd, 5 and 17 members, with no round left out | 46 | 255 | 3,219 | D28 in 1 |
+| 43036d6 | large samples, seed 930018; `--upgrade-from` 9c50b6a, 930005 and 930015 | 16 | 109 | 1,345 | none |
+| 43036d6 | the rounds that aim at masters, with `replaced`, `old_machine` and `liar`: seeds 930006 to 930008, 930016 and 930017 | 49 | 117 | 2,422 | none |
+| 43036d6 | `--launches`, seeds 930009, 930010 and 930019 to 930022. One began under 9c50b6a, and two kept to the rounds that lose machines or launches | 11 | 87 | 240 | none |
+| 0b4fb7c | seeds 930031 to 930036: four on the rounds that aim at masters, and two with no round left out | 26 | 117 | 1,742 | none |
+| 0b4fb7c | `--launches`, with DDP and `EpochLoader`: seeds 930037 to 930039. One began under 9c50b6a | 3 | 28 | 65 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -48,7 +54,7 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 
 **The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
 
-**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 54776ff, though no run there met it.
+**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
 So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
 **The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.
@@ -62,14 +68,16 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
-and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent.
+and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent. [It is fixed](bug-a-leftover-held-a-launch-up.md).
+At 43036d6 the same case, by hand, went through in 3 or 4 s, three times with the freeze and three times without.
 
 **The other reports at 4837325.** In `replaced`, a cut healed while both processes ran, and the new one rightly exited over its name. And old processes that had etcd on their side took the lead, after the other
 had stepped down; the serials show one history. Under `--launches`, a torchrun that had long lost its store ignored SIGTERM, as it does with no `run` around it. And when all were killed,
 PyTorch's error for its lost store came up through the dataset's checks, which use that store. The check still reports the last as **known_errors**.
 
 **By hand at 4837325,** for what the check leaves out. D45 held over 10,940 epochs, with a worker or the sender killed every second, and so did D113. D121 did not: two jobs became one launch if they differed in torchrun's port and
-had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`.
+had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`. [That is fixed](bug-jobs-met-at-one-port.md). At 43036d6 both pairs were refused three times of three, the machines of one job still met,
+and D113 held again. D45 was not tried again.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
