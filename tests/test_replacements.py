@@ -9,7 +9,15 @@ import pytest
 
 from cluster import Cluster, assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
-from test_two_masters import flag, restart, set_flag, slices_within, status_of
+from test_two_masters import (
+    describe_second_master,
+    flag,
+    list_masters,
+    restart,
+    set_flag,
+    slices_within,
+    status_of,
+)
 
 # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
 NO_SPARE = ("--spare", 0)
@@ -218,6 +226,49 @@ def test_a_record_that_a_master_has_only_copied_vouches_for_no_changed_corpus(
     for name in cluster.workers:
         cluster.restart(name)
     assert_refuses_the_added_file(cluster)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_standby_that_has_seen_the_job_go_on_resumes_it_beside_a_stray_file(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    address = describe_second_master(cluster)
+    folder = Path(flag(cluster, "m1", "--dir"))
+    cluster.restart("m1")
+    wait_until((folder / "job.json").exists, "m1 has copied the record")
+    assert (folder / "corpus.in-doubt").exists()
+    cluster.epoch(1)
+    wait_until(lambda: not (folder / "corpus.in-doubt").exists(), "its copy vouches for the manifest")
+    cluster.kill("m0")
+    list_masters(cluster, address, wiped=cluster.workers)
+    assert_whole(cluster.epoch(2), corpus)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_record_that_a_master_has_only_copied_does_not_bind_it_once_the_corpus_is_indexed(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    argv = cluster.nodes["m0"]["argv"]
+    del argv[argv.index("--etcd-job") : argv.index("--etcd-job") + 2]
+    restart(cluster, "m0")
+    cluster.epoch(0)
+    for name in ("m0", "r0", "s0", *cluster.workers):
+        cluster.kill(name)
+    for name in ("m0", *cluster.workers):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    add_a_file(corpus, tmp_path / "corpus")
+    cluster.restart("m0")
+    wait_until((Path(cluster.nodes["m0"]["dir"]) / "job.json").exists, "m0 has copied the record")
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--manifest", index(tmp_path))
+    for name in ("m0", "r0", "s0", *cluster.workers):
+        cluster.restart(name)
+    assert exits_or_leads(cluster) == "leads"
+    assert_whole(cluster.epoch(0), corpus | {"stray": b"stray"})
 
 
 def test_a_blank_master_takes_over_beside_a_stray_file_while_newcomers_are_awaited(up, corpus, tmp_path):

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
 use reshuffle_node::{
     Exit, Time,
-    master::{Master, MasterConfig, Standby},
+    master::{Ledger, Master, MasterConfig, Standby},
 };
 use reshuffle_plan::Membership;
 use reshuffle_shell::{
@@ -129,11 +129,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         opened => (opened?, None),
     };
-    retry_while_disk_is_full(|| {
-        ledger.set_doubts_the_corpus(objection_to_founding.is_some()).with_context(unreadable)
-    })?;
     ensure!(
-        !is_recorded(&manifest) || recorded.is_some_and(|it| it.classes == manifest.classes()),
+        !is_recorded(&manifest) || recorded.as_ref().is_some_and(|it| it.classes == manifest.classes()),
         "the corpus now has other classes than the job record; start a new job in another --dir; {}",
         Rules::REMEDY
     );
@@ -150,6 +147,13 @@ pub fn run(args: Args) -> Result<()> {
         sealer: network.security().sealer(),
         objection_to_founding,
     };
+    // It was only a copy of etcd's, and the corpus has been indexed for a new job since.
+    if recorded.is_some() && !vouches && !is_recorded(&manifest) && !etcd_urls.is_empty() {
+        ledger.clone().save(&config.blank_record()).map_err(|line| anyhow!(line))?;
+    }
+    retry_while_disk_is_full(|| {
+        ledger.set_doubts_the_corpus(config.objection_to_founding.is_some()).with_context(unreadable)
+    })?;
     let advice = Adviser::new(&job, &manifest)?.in_background();
     retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
 
@@ -157,7 +161,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut guess =
         Guess { config: config.clone(), named_scheme, corpus, manifest_path, ledger: ledger.clone(), try_at };
     if etcd_urls.is_empty() {
-        return lead_alone(network, &config, &advice, &mut guess, ledger, &args.dir, address);
+        return lead_alone(network, &advice, &mut guess, ledger, &args.dir, address);
     }
     let job = args.etcd_job.unwrap_or_else(|| Etcd::default_name(config.spec.id()));
     let etcd = Etcd::new(etcd_urls, &job).map_err(|line| anyhow!(line))?;
@@ -175,7 +179,6 @@ pub fn run(args: Args) -> Result<()> {
 
 fn lead_alone(
     mut network: Network,
-    config: &MasterConfig,
     advice: &Advice,
     guess: &mut Guess,
     mut ledger: FileLedger,
@@ -183,7 +186,7 @@ fn lead_alone(
     address: SocketAddr,
 ) -> Result<()> {
     loop {
-        let exit = match take_over_folder(config, &mut ledger, dir, address, network.now()) {
+        let exit = match take_over_folder(&guess.config, &mut ledger, dir, address, network.now()) {
             Ok(master) => network.run(&mut advice.to(master, |master| guess.check(master)))?,
             Err(exit) => exit,
         };
@@ -222,14 +225,14 @@ fn lead_when_elected(
 ) -> Result<()> {
     let mut standby = Standby(|| mirror.with(|copy| config.standing_by(copy)));
     loop {
-        let won = network.answer_callers_during(&mut standby, || candidate.win())?;
+        let won = network.answer_callers_during(&mut standby, || candidate.win(|| guess.drop_objection()))?;
         if won.is_err()
             && let Some(job) = candidate.other_job()
         {
             guess.give_way_to(&job);
         }
         let Leadership { lease, ledger, found } = won?;
-        let exit = match Master::take_over(config.clone(), found, Box::new(ledger), network.now()) {
+        let exit = match Master::take_over(guess.config.clone(), found, Box::new(ledger), network.now()) {
             Ok(master) => network.run(&mut WhileLeading {
                 lease: &lease,
                 master: advice.to(master, |master| guess.check(master)),

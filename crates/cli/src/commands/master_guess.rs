@@ -31,14 +31,21 @@ pub struct Guess {
 
 impl Guess {
     pub fn check(&mut self, master: &Master) {
-        if self.config.objection_to_founding.is_some() && master.has_dropped_its_objection() {
-            // If this fails, the next start only lists the corpus.
-            _ = self.ledger.set_doubts_the_corpus(false);
+        if master.has_dropped_its_objection() {
+            self.drop_objection();
         }
         let began = Instant::now();
         if let Some(job) = master.job_of_most_workers().filter(|_| began >= self.try_at) {
             self.give_way_to(job);
             self.try_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
+        }
+    }
+
+    /// The job is under way, so this master's record vouches for the manifest from now on.
+    pub fn drop_objection(&mut self) {
+        if self.config.objection_to_founding.take().is_some() {
+            // If this fails, the next start only lists the corpus.
+            _ = self.ledger.set_doubts_the_corpus(false);
         }
     }
 

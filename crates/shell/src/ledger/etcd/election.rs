@@ -12,7 +12,7 @@ use reshuffle_node::{
     master::{MasterConfig, Record},
 };
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::control::LaunchId;
+use reshuffle_wire::control::{LaunchId, Term};
 
 use super::{
     ANSWER_WITHIN, Etcd, EtcdLedger, Mirror,
@@ -22,6 +22,8 @@ use super::{
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 const MIRROR_EVERY: Duration = Duration::from_secs(5);
+/// Until a master that may not begin the job has seen it go on, since a power cut may come at any time.
+const MIRROR_IN_DOUBT_EVERY: Duration = Duration::from_secs(1);
 const STANDING_BY: &str = "standing by";
 
 pub struct Candidate {
@@ -35,6 +37,10 @@ pub struct Candidate {
     /// Set while etcd has neither a leader nor a record.
     vacant_since: Option<Instant>,
     mirrored_at: Option<Instant>,
+    /// The term and the serial of the first record that it read from etcd.
+    first_seen: Option<(Term, u64)>,
+    /// It may not begin the job, and has yet to see it go on.
+    is_in_doubt: bool,
 }
 
 /// Why one attempt at the lead failed.
@@ -54,17 +60,34 @@ pub struct Leadership {
 impl Candidate {
     pub fn new(etcd: Etcd, name: String, config: &MasterConfig, mirror: Mirror) -> Self {
         let (spec, launch) = (config.spec.clone(), config.launch);
-        Self { etcd, name, spec, launch, mirror, led_last: false, vacant_since: None, mirrored_at: None }
+        let (led_last, vacant_since, mirrored_at, first_seen) = Default::default();
+        let is_in_doubt = config.objection_to_founding.is_some();
+        Self {
+            etcd,
+            name,
+            spec,
+            launch,
+            mirror,
+            led_last,
+            vacant_since,
+            mirrored_at,
+            first_seen,
+            is_in_doubt,
+        }
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job, run or
-    /// version, or of a later launch.
-    pub fn win(&mut self) -> Result<Leadership, Exit> {
+    /// version, or of a later launch. Calls `goes_on` once no objection to beginning the job stands.
+    pub fn win(&mut self, mut goes_on: impl FnMut()) -> Result<Leadership, Exit> {
         self.newest(None)?;
         // Members take turns to fail, so the last line alone would not keep an outage from filling the log.
         let mut logged = BTreeSet::<String>::new();
         loop {
-            let news = match self.try_to_win() {
+            let outcome = self.try_to_win();
+            if !self.is_in_doubt {
+                goes_on();
+            }
+            let news = match outcome {
                 Ok(Some(victory)) => {
                     tracing::info!("elected to lead");
                     self.led_last = true;
@@ -112,6 +135,7 @@ impl Candidate {
         lease.renew_soon();
         let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
         let shared = self.join(&stored)?;
+        self.see(shared.as_ref());
         let key_of = |record: &Option<Record>| record.as_ref().map(|record| record.state.key());
         let shared_key = key_of(&shared);
         let found = self.newest(shared).map_err(Failure::Fatal)?;
@@ -126,10 +150,12 @@ impl Candidate {
 
     /// Copies the leader's record to this master's folder every few seconds.
     fn mirror_if_due(&mut self) -> Result<(), Failure> {
-        if self.mirrored_at.is_some_and(|at| at.elapsed() < MIRROR_EVERY) {
+        let every = if self.is_in_doubt { MIRROR_IN_DOUBT_EVERY } else { MIRROR_EVERY };
+        if self.mirrored_at.is_some_and(|at| at.elapsed() < every) {
             return Ok(());
         }
         let (shared, own) = (self.etcd_record()?, self.local_record());
+        self.see(shared.as_ref());
         if let Some(record) =
             self.newest(shared).map_err(Failure::Fatal)?.filter(|record| Some(record) != own.as_ref())
         {
@@ -138,6 +164,13 @@ impl Candidate {
         }
         self.mirrored_at = Some(Instant::now());
         Ok(())
+    }
+
+    fn see(&mut self, shared: Option<&Record>) {
+        let Some(record) = shared.filter(|record| record.check_job(&self.spec).is_ok()) else { return };
+        let seen = (record.term, record.state.serial());
+        // In term 0, a release has only been copied from a worker's folder.
+        self.is_in_doubt &= seen <= *self.first_seen.get_or_insert(seen) || record.term == 0;
     }
 
     fn is_wiped(&self) -> Result<bool, Failure> {
