@@ -194,6 +194,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master exited if its disk had no room for its folder](bug-no-room-for-a-masters-folder.md)
 - [Followers stayed with a master whose name had moved](bug-a-moved-address.md)
 - [A restarted node stayed with another job's master](bug-a-node-stayed-with-another-job.md)
+- [A standby that had guessed at its job began another](bug-a-standby-began-another-job.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)

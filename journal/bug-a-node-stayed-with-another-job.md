@@ -9,6 +9,7 @@ logged nothing and never left, so the job hung.
 
 **Fix.** A node that no master has welcomed leaves one that has never led, knows of no release and has lacked a quorum for 10 s, if another that it lists has one (`master_link/search.rs`). It cannot know which job is its own,
 and would have taken that master had it dialled it first. At first it left any master with no quorum, and a tester of that fix saw a wiped worker leave its own after a power cut.
+It also [leaves it for a first master that has a release](bug-a-standby-began-another-job.md).
 
 **Cost.** Such a node waits 10 s. If a new job lists the address of another that runs, and most of its own workers take longer than that to start, its first nodes go to the other.
 

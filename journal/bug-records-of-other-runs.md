@@ -15,6 +15,7 @@ give `keep --force`.
 One folder with just the given members still gave a new job the earlier one's `Job.epoch`, and a trainer that starts from that skips epochs. Now such a copy is taken, but no worker is told of it and nothing is decided until
 half of the voters bring that run, one has run throughout, or the operator gives `keep --force` (`may_be_left_over`). Half is what a job of two has left when it loses its master's machine.
 We first tried to turn that worker away too. But then an ordinary restart that meets a blank standby first was told to empty its folder, and the standby learnt nothing.
+With etcd the copy is saved there too, so to empty the folders was not enough (`leftover_stays_in_etcd`, found by a tester of the vote). `status` now says so: `the_advice_on_a_leftover_says_that_etcd_has_a_copy_of_it_too`.
 
 **What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
 `a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.

@@ -91,5 +91,6 @@ Found by a tester of the core.
 | A mark in the roster, for every master to see | It helps only while the master that confirmed is silent or wiped. A silent one takes `keep --force` anyway. |
 
 **Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent, or the leader has lost its record.
+A tester met the latter (`shrunk_job_hangs_after_its_master_is_replaced`), and `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` is expected to fail.
 
 **Tests.** `quorums.rs`: `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` and the two after it.

@@ -501,6 +501,23 @@ fn the_few_go_on_as_well_under_a_later_leader_that_has_seen_the_removal_saved() 
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record() {
+    let mut stage = leading(3);
+    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+    [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    let copy = JobState { roster: stage.roster_of(W0), ..record().state };
+    let mut blank = Stage::new(3, Default::default());
+    for link in [W0, RESTARTED] {
+        blank.greet_as(link, "w0", remembering(Some(copy.clone()), None), listing_two(caught_up_in(RUN, 1)));
+    }
+    send_heartbeats(&mut blank, &[RESTARTED], 6);
+    blank.report_roll_call(&[RESTARTED], answered());
+    blank.answer_polls(&[RESTARTED]);
+    assert!(blank.status().leads, "{:?}", blank.status().next.and_then(|next| next.blocked));
+}
+
+#[test]
 fn members_can_be_added_and_removed_among_new_ones_whose_predecessors_are_gone() {
     let (mut stage, [n0, n1]) = (with_only_new_members(&["n0"]), [LinkId(20), LinkId(22)]);
     for (link, name) in [(n0, "n0"), (n1, "n1")] {
@@ -1035,6 +1052,38 @@ fn a_first_master_that_has_been_asked_by_a_later_ones_node_lets_nobody_begin_a_j
     }
 }
 
+/// It may have replaced that job's standby, and have indexed a corpus that has changed since.
+#[test]
+fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_a_master_is_silent() {
+    let other_job = reshuffle_plan::JobId([1; 16]);
+    for (is_shared, term) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut stage = Stage::start(config(1), None, AnyLedger { is_shared });
+        stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows: Some((other_job, term)) });
+        assert_eq!(begins_without_the_standby(&mut stage), term == 0);
+        stage.greet(LinkId(40), "r0", RoleInfo::Relay { address: "r0".into() });
+        stage.answer_polls(&[W0]);
+        assert_eq!(stage.orders_to(LinkId(40)).any(|it| matches!(it, Order::Welcome { .. })), term == 0);
+    }
+}
+
+/// The worker leaves the second master just as its note is saved at the first, and comes there. A fourth is not running.
+#[test]
+#[ignore = "a known issue"]
+fn a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it() {
+    let config = MasterConfig { incarnation: 2, ..config(1) };
+    let mut second = Stage::start(config, None, AnyLedger { is_shared: false });
+    let mut first = Stage::new(1, Default::default());
+    second.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    second.report_roll_call(&[W0], RollCall { voided: None, ..silent_standby() });
+    second.probe(W0, &mut first);
+    second.hang_up(W0);
+    first.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    let is_first = !first.standing_told_to(W0).has_heard_of_another;
+    first.report_roll_call(&[W0], RollCall { is_first, ..silent_standby() });
+    first.answer_polls(&[W0]);
+    assert!(first.status().leads);
+}
+
 /// With etcd, they may have been removed without their knowing, and etcd have gone back since.
 #[test]
 fn workers_that_have_run_throughout_elect_no_leader_whose_standby_is_further() {
@@ -1082,6 +1131,20 @@ fn shrunk() -> RoleInfo {
     state.roster.members = Membership::numbered(1).unwrap();
     state.release.as_mut().unwrap().members = state.roster.members.clone();
     remembering(Some(state), None)
+}
+
+#[test]
+fn the_advice_on_a_leftover_says_that_etcd_has_a_copy_of_it_too() {
+    for is_shared in [false, true] {
+        let mut stage = Stage::start(config(3), None, AnyLedger { is_shared });
+        stage.greet(W0, "w0", remembering(Some(record().state), None));
+        stage.greet(W1, "w1", WORKER);
+        stage.greet(W2, "w2", WORKER);
+        send_heartbeats(&mut stage, &[W0, W1, W2], 6);
+        let advice = stage.status().next.unwrap().blocked.unwrap();
+        assert!(advice.contains("empty those folders"), "{advice}");
+        assert_eq!(advice.contains("--etcd-job"), is_shared);
+    }
 }
 
 /// A job that has lost its record and its other disks looks the same, so an operator must say which it is.

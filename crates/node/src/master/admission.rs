@@ -49,7 +49,8 @@ impl Master {
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
             ToMaster::AskStanding { voided, follows } => {
-                if follows.is_some_and(|(job, term)| job == self.job && term > self.record.term) {
+                // Also of another job, since this master may have only guessed at its own.
+                if follows.is_some_and(|(_, term)| term > self.record.term) {
                     self.note_another_master(out);
                 }
                 let standing = self.answer_the_roll(now, voided, out);

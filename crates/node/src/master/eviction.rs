@@ -139,9 +139,14 @@ impl Master {
                     |name: &&String| self.workers[*name].votes.brought_run == self.record.state.run();
                 format!(
                     "this master's record is a copy from {}, and may be left from an earlier job; for a new job, \
-                     empty those folders and the master's; or go on from that folder by \
+                     empty those folders and the master's{}; or go on from that folder by \
                      `reshuffle members RUN keep --force`",
-                    some_of(members.iter().filter(has_it))
+                    some_of(members.iter().filter(has_it)),
+                    if self.ledger.is_shared() {
+                        ", and give every master an empty --dir and a new --etcd-job"
+                    } else {
+                        ""
+                    }
                 )
             }
             None if missing.is_empty() => "an election is under way".into(),

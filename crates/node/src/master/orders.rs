@@ -37,12 +37,15 @@ impl Master {
             return;
         }
         let (witness, may_be_left_over) = (self.witness(), self.may_be_left_over());
+        // A welcome would bind a sender or a relay to a job that may never begin.
+        let may_not_begin = !has_quorum && state.release.is_none() && self.record.has_heard_of_another;
+        let nodes = self.nodes.iter_mut().filter(|_| !may_not_begin);
         let workers = self.workers.values_mut().filter(|_| !may_be_left_over);
         let workers =
             workers.filter(|slot| has_quorum || witness.vouches_for(slot) || !slot.votes.knows_other_masters);
         let workers = workers.filter_map(|slot| Some((slot.link?, &mut slot.told)));
         let mut links = Vec::new();
-        for (link, told) in workers.chain(self.nodes.iter_mut().map(|(&link, node)| (link, &mut node.told))) {
+        for (link, told) in workers.chain(nodes.map(|(&link, node)| (link, &mut node.told))) {
             if !std::mem::replace(&mut told.welcome, true) {
                 links.push(link);
             }

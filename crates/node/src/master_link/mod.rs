@@ -262,7 +262,7 @@ impl MasterLink {
     }
 
     fn move_if_better(&mut self, now: Time, address: usize, other: Standing, out: &mut Outbox) {
-        if self.session.is_some() && self.search.prefers(now, &other, self.job.is_some()) {
+        if self.session.is_some() && self.search.prefers(now, address, &other, self.job.is_some()) {
             tracing::info!(to = self.addresses[address], "moving to another master");
             self.send(&ToMaster::Leaving { term: other.ballot.term }, out);
             self.hang_up(now, out);

@@ -122,6 +122,9 @@ impl Search {
             match self.answers.get(&index).filter(|(_, at)| now < *at + ANSWER_HOLDS_FOR) {
                 None if now < since + ANSWER_HOLDS_FOR && self.is_asking(index) => return None,
                 None => call.silent = Some(address.clone()),
+                Some((other, _)) if may_have_missed_the_job(&ours, index, other) => {
+                    call.ahead = Some(address.clone())
+                }
                 Some((other, _)) if other.is_unrelated_to(&ours) => {}
                 Some((other, _)) => {
                     if other.has_quorum || other.knowledge() > ours.knowledge() {
@@ -140,13 +143,14 @@ impl Search {
         Some(call)
     }
 
-    /// Whether to leave the present master for one that stands like this.
-    pub fn prefers(&mut self, now: Time, other: &Standing, has_a_job: bool) -> bool {
+    /// Whether to leave the present master for the one at this index, which stands like this.
+    pub fn prefers(&mut self, now: Time, address: usize, other: &Standing, has_a_job: bool) -> bool {
         let Some((present, since)) = self.present else { return false };
-        // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs.
+        // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs,
+        // or the one that has run at its first address.
         if present.job != other.job {
-            let is_unused = !present.has_quorum && present.ballot.term == 0 && present.progress.serial == 0;
-            return !has_a_job && other.has_quorum && is_unused && now >= since + GATHERED_AFTER;
+            let is_likelier = other.has_quorum || address == 0 && other.has_served();
+            return !has_a_job && is_likelier && present.is_unused() && now >= since + GATHERED_AFTER;
         }
         if other.is_standby || other.ballot.master == present.ballot.master {
             return false;
@@ -172,6 +176,17 @@ impl Search {
             out.close(link);
         }
     }
+}
+
+/// Whether the present master may have only guessed at its job, and the one at this index have the right one. A
+/// later address may also have passed to a stranger, which then runs with nodes that do not list ours.
+fn may_have_missed_the_job(ours: &Standing, address: usize, other: &Standing) -> bool {
+    let is_a_stranger = other.has_quorum && address > 0 && !ours.has_heard_of_another;
+    other.job != ours.job
+        && ours.is_unused()
+        && ours.progress.launch == 0
+        && other.has_served()
+        && !is_a_stranger
 }
 
 #[cfg(test)]
@@ -242,7 +257,8 @@ mod tests {
     #[test]
     fn a_node_with_no_job_leaves_a_master_that_gets_no_quorum_for_one_of_another_job_that_has_one() {
         let other = |has_quorum| Standing { job: JobId([1; 16]), ..standing(has_quorum) };
-        let prefers = |now, has_quorum, has_a_job| probing(false).prefers(now, &other(has_quorum), has_a_job);
+        let prefers =
+            |now, has_quorum, has_a_job| probing(false).prefers(now, 1, &other(has_quorum), has_a_job);
         assert!(prefers(GATHERED_AFTER, true, false));
         assert!(!prefers(ms(1000), true, false));
         assert!(!prefers(GATHERED_AFTER, false, false));
@@ -252,7 +268,38 @@ mod tests {
         let (mut search, mut own) = (probing(false), standing(false));
         own.progress.serial = 3;
         search.set_standing(ms(1), own);
-        assert!(!search.prefers(GATHERED_AFTER, &other(true), false));
+        assert!(!search.prefers(GATHERED_AFTER, 1, &other(true), false));
+    }
+
+    #[test]
+    fn an_unused_master_is_behind_one_of_another_job_that_has_a_release() {
+        for (has_quorum, serial, is_ahead) in [(false, 3, true), (false, 0, false), (true, 3, false)] {
+            let (mut search, mut other) = (probing(false), standing(has_quorum));
+            (other.job, other.progress.serial) = (JobId([1; 16]), serial);
+            search.note_answer(ms(1), 1, other);
+            assert_eq!(search.roll_call(ms(2), &addresses(), 0).unwrap().ahead.is_some(), is_ahead);
+            assert_eq!(search.prefers(GATHERED_AFTER, 0, &other, false), serial > 0);
+            assert_eq!(search.prefers(GATHERED_AFTER, 1, &other, false), has_quorum);
+
+            // Even one that runs, if it is listed first or its nodes have called.
+            for (present, has_heard_of_another) in [(1, false), (0, true)] {
+                search.set_standing(ms(3), Standing { has_heard_of_another, ..standing(false) });
+                search.note_answer(ms(3), 1 - present, other);
+                assert_eq!(
+                    search.roll_call(ms(4), &addresses(), present).unwrap().ahead.is_some(),
+                    serial > 0
+                );
+            }
+        }
+    }
+
+    /// The standby of an earlier job, left running at a new one's address, looks the same.
+    #[test]
+    #[ignore = "a known issue"]
+    fn nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them() {
+        let mut other = Standing { job: JobId([1; 16]), ..standing(false) };
+        other.progress.serial = 3;
+        assert!(probing(false).prefers(GATHERED_AFTER, 1, &other, false));
     }
 
     #[test]
@@ -260,7 +307,7 @@ mod tests {
         let (mut search, mut higher) = (probing(false), standing(false));
         higher.ballot.master = 1;
         search.set_standing(ms(1), Standing { voided: Some((Voided(1, 0), None)), ..standing(false) });
-        assert_eq!([ms(2), ms(2) + TRY_FOR].map(|now| search.prefers(now, &higher, true)), [false, true]);
+        assert_eq!([ms(2), ms(2) + TRY_FOR].map(|now| search.prefers(now, 1, &higher, true)), [false, true]);
     }
 
     #[test]
