@@ -51,6 +51,8 @@ The first form of this had five faults.
 - A rank that had restarted too could come before another's word, and take the slice from it. If no word has come, it now waits until all ranks ask, or for the worker's first second.
   A rank that is paused for longer than that gets `SliceExpired`, as the worker cannot tell it from none. To wait for it would hang a rank that looks at the epoch before the others do.
   `after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused` shows it.
+  We tried waiting with no limit: that test passes, and `after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak` fails, since the rank that is alone gets no slice. The worker hears the same in both.
+  A sign of life that outlasts the wipe, such as an abstract socket for each trainer, is left to try. A forked process that kept it would hang the others.
 
 **Cost.** One thread in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
 

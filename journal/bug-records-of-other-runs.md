@@ -20,6 +20,9 @@ With etcd the copy is saved there too, so to empty the folders was not enough (`
 **What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
 `a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.
 Where that worker is one of several, the twin is a job whose master and other workers have been replaced while its trainers read on. That may cost them only time.
+We tried two rules for that minority. To count only the folders stops a takeover by a running majority (`a_worker_that_caught_up_in_another_run_must_do_so_again`).
+To count a running worker as one folder passes the tests in `quorums.rs`. But a live job of three that lost its master's disk and two workers' then waited for `keep --force`, where it is promised to resume.
+So it trades this bug for that wait, and we did not take it. It is the rule to take if the wait is judged the lesser harm.
 
 Half of the folders or more. They are all that a job has left after a power cut that takes the master's record, and a new master must rebuild it from them.
 `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` is expected to fail.
