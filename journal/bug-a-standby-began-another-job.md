@@ -12,8 +12,14 @@ A job that had grown was split in the same way, when its only first member lost 
 Nor does it welcome a sender or a relay meanwhile. A listed master of another job that has a release is ahead of one that has never led, unless it runs at a later address with nodes that have never called there.
 If it has a quorum or is listed first, nodes that have no job go to it after 10 s. They do not go to a later one with no quorum, which may be the standby of an earlier job that was left running. `status` names it.
 
-**Cost.** A new job waits if it lists such a master, and for every master if an earlier job's running nodes list one of its own. Stop those, or give `keep --force`.
+A second tester found two gaps. A first master that had guessed began its job before the running one's nodes had called, which they do every 10 s (`first_master_begins_another_job_beside_the_running_one`). It now waits for that.
+And a master that was waiting for etcd to elect it did not count as ahead.
+
+**What is left.** If no node has called since the master was replaced, and the others are silent, it is message for message a new job whose other master is not running, which must start.
+With etcd that holds wherever it is listed, since the job that it has guessed has keys of its own. An `--etcd-job` prevents that.
+
+**Cost.** A new job that lists the address of another that runs begins 13 s later. It waits if that one has no quorum, and for every master if an earlier job's running nodes list one of its own. It goes on once those are stopped and all its own masters answer, or after `keep --force`: the master has saved what it heard.
 If two jobs list each other's masters, the new one's nodes go to the one that runs.
 If the master that guessed is listed first, the workers wait with it until it is stopped or has the job's manifest.
 
-**Tests.** `a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_a_master_is_silent` in `quorums.rs`, and `an_unused_master_is_behind_one_of_another_job_that_has_a_release`.
+**Tests.** `a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_a_master_is_silent` in `quorums.rs`, and `an_unused_master_is_behind_one_of_another_job_that_has_a_release` and the two after it.

@@ -1066,6 +1066,17 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
     }
 }
 
+/// The job that it has guessed has keys of its own in etcd. A new job whose other master is not running looks the same.
+#[test]
+#[ignore = "a known issue"]
+fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_first_is_silent() {
+    let mut stage = Stage::start(config(1), None, AnyLedger { is_shared: true });
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(&[W0], RollCall { is_first: false, ..silent_standby() });
+    stage.answer_polls(&[W0]);
+    assert!(!stage.status().leads);
+}
+
 /// The worker leaves the second master just as its note is saved at the first, and comes there. A fourth is not running.
 #[test]
 #[ignore = "a known issue"]

@@ -176,11 +176,6 @@ impl Standing {
         !self.has_quorum && self.ballot.term == 0 && self.progress.serial == 0
     }
 
-    /// It has a release, and takes nodes.
-    pub fn has_served(&self) -> bool {
-        !self.is_standby && self.progress.serial > 0
-    }
-
     /// Whether the two have no history in common, so that neither's progress says anything of the other's.
     pub fn is_unrelated_to(&self, other: &Self) -> bool {
         self.job != other.job || self.run.zip(other.run).is_some_and(|(ours, theirs)| ours != theirs)

@@ -15,6 +15,8 @@ use crate::{LinkId, Outbox, Time, machine::ms};
 const PROBE_EVERY: Duration = ms(1000);
 /// Even a master with a quorum may be the wrong one: a blank standby takes wiped workers for a new job.
 const PROBE_WITH_QUORUM_EVERY: Duration = ms(10_000);
+/// By then the nodes of a master that has a quorum have asked every other that they list.
+const NODES_CALL_WITHIN: Duration = ms(13_000);
 const ANSWER_WITHIN: Duration = ms(4000);
 /// An answer says how a master stands for so long, which allows for one probe that is slow.
 const ANSWER_HOLDS_FOR: Duration = ms(2500);
@@ -122,8 +124,12 @@ impl Search {
             match self.answers.get(&index).filter(|(_, at)| now < *at + ANSWER_HOLDS_FOR) {
                 None if now < since + ANSWER_HOLDS_FOR && self.is_asking(index) => return None,
                 None => call.silent = Some(address.clone()),
-                Some((other, _)) if may_have_missed_the_job(&ours, index, other) => {
-                    call.ahead = Some(address.clone())
+                Some((other, _)) if may_have_missed_the_job(&ours, other) => {
+                    if !seems_a_stranger(&ours, index, other) {
+                        call.ahead = Some(address.clone());
+                    } else if now < since + NODES_CALL_WITHIN {
+                        return None;
+                    }
                 }
                 Some((other, _)) if other.is_unrelated_to(&ours) => {}
                 Some((other, _)) => {
@@ -149,7 +155,11 @@ impl Search {
         // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs,
         // or the one that has run at its first address.
         if present.job != other.job {
-            let is_likelier = other.has_quorum || address == 0 && other.has_served();
+            let is_likelier =
+                other.has_quorum || address == 0 && !other.is_standby && other.progress.serial > 0;
+            // Until then the present one could not have begun its own.
+            let since =
+                if seems_a_stranger(&present, address, other) { since + NODES_CALL_WITHIN } else { since };
             return !has_a_job && is_likelier && present.is_unused() && now >= since + GATHERED_AFTER;
         }
         if other.is_standby || other.ballot.master == present.ballot.master {
@@ -178,15 +188,14 @@ impl Search {
     }
 }
 
-/// Whether the present master may have only guessed at its job, and the one at this index have the right one. A
-/// later address may also have passed to a stranger, which then runs with nodes that do not list ours.
-fn may_have_missed_the_job(ours: &Standing, address: usize, other: &Standing) -> bool {
-    let is_a_stranger = other.has_quorum && address > 0 && !ours.has_heard_of_another;
-    other.job != ours.job
-        && ours.is_unused()
-        && ours.progress.launch == 0
-        && other.has_served()
-        && !is_a_stranger
+/// Whether the present master may have only guessed at its job, and the other have the right one.
+fn may_have_missed_the_job(ours: &Standing, other: &Standing) -> bool {
+    other.job != ours.job && ours.is_unused() && ours.progress.launch == 0 && other.progress.serial > 0
+}
+
+/// A later address may have passed to a job that runs with nodes of its own, which do not list our master.
+fn seems_a_stranger(ours: &Standing, address: usize, other: &Standing) -> bool {
+    other.has_quorum && other.progress.serial > 0 && address > 0 && !ours.has_heard_of_another
 }
 
 #[cfg(test)]
@@ -277,9 +286,12 @@ mod tests {
             let (mut search, mut other) = (probing(false), standing(has_quorum));
             (other.job, other.progress.serial) = (JobId([1; 16]), serial);
             search.note_answer(ms(1), 1, other);
-            assert_eq!(search.roll_call(ms(2), &addresses(), 0).unwrap().ahead.is_some(), is_ahead);
+            assert_eq!(
+                search.roll_call(ms(2), &addresses(), 0).and_then(|call| call.ahead).is_some(),
+                is_ahead
+            );
             assert_eq!(search.prefers(GATHERED_AFTER, 0, &other, false), serial > 0);
-            assert_eq!(search.prefers(GATHERED_AFTER, 1, &other, false), has_quorum);
+            assert_eq!(search.prefers(ms(30_000), 1, &other, false), has_quorum);
 
             // Even one that runs, if it is listed first or its nodes have called.
             for (present, has_heard_of_another) in [(1, false), (0, true)] {
@@ -291,6 +303,31 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_master_that_runs_another_job_is_a_stranger_only_once_its_nodes_have_had_time_to_call() {
+        let (mut search, mut other) = (probing(false), Standing { job: JobId([1; 16]), ..standing(true) });
+        other.progress.serial = 3;
+        for (now, is_settled) in [(ms(1), false), (PROBE_WITH_QUORUM_EVERY, false), (ms(15_000), true)] {
+            search.note_answer(now, 1, other);
+            assert_eq!(
+                search.roll_call(now, &addresses(), 0).map(|call| call.ahead),
+                is_settled.then_some(None)
+            );
+            assert!(!search.prefers(now, 1, &other, false));
+        }
+        assert!(search.prefers(ms(30_000), 1, &other, false));
+    }
+
+    #[test]
+    fn an_unused_master_is_behind_one_of_another_job_that_has_yet_to_be_elected_by_etcd() {
+        let mut other = Standing { job: JobId([1; 16]), is_standby: true, ..standing(false) };
+        other.progress.serial = 3;
+        let mut search = probing(false);
+        search.note_answer(ms(1), 0, other);
+        assert!(search.roll_call(ms(2), &addresses(), 1).unwrap().ahead.is_some());
+        assert!(!search.prefers(GATHERED_AFTER, 0, &other, false));
     }
 
     /// The standby of an earlier job, left running at a new one's address, looks the same.
