@@ -7,6 +7,7 @@ Found by a tester of the clients. Case: `stateful_state_of_the_last_batch_skips_
 **Cause.** `load_loader_state` leaves such a state to the loader, which applies its count to whichever epoch comes.
 
 **Fix.** As the loader makes its first iterator, the count is dropped if the dataset is in another epoch than the state's. A wrapper still gets its own state.
+Until then `state_dict` gives the loaded state back: a tester of this fix found that it made the iterator too early (`stateful_state_asked_again_after_loading`).
 
 **Cost.** The module knows two more private names of torchdata. A sampler's saved generator is dropped with the count.
 

@@ -183,6 +183,14 @@ def test_a_stateful_loaders_count_holds_only_for_its_own_epoch(up, way, processe
         dataset.set_epoch(epoch)
         assert sorted(keys_of(loader)) == sorted(expected)
 
+    # Also if the program has set an epoch before, and asks for the state again.
+    dataset, loader = open_loader()
+    dataset.set_epoch(0)
+    load_loader_state(loader, state)
+    loader.state_dict()
+    dataset.set_epoch(1)
+    assert sorted(keys_of(loader)) == sorted(first)
+
 
 @pytest.mark.parametrize(("tail", "after_the_end"), [("drop", 1), ("pad", 1), ("uneven", 0)])
 def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, after_the_end):

@@ -5,6 +5,7 @@ needs both before it asks for an epoch. This module is the only one that knows t
 """
 
 from collections.abc import Iterator, Mapping, Sized
+from copy import deepcopy
 from functools import partial
 from typing import Any, cast
 
@@ -40,6 +41,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         load(state)
         if state and not state["_iterator_finished"] and isinstance(loader.sampler, Sized):
             cast(Any, loader)._get_iterator = partial(_first_iterator, loader, state)
+            cast(Any, loader).state_dict = partial(_state_until_then, loader, state)
         return
     load({})
     # After a whole pass the dataset's part may be of the next epoch already.
@@ -48,7 +50,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
 
 def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
     """Drops the loader's count if the program has gone on to another epoch, as after a last batch."""
-    del loader._get_iterator
+    del loader._get_iterator, loader.state_dict
     own = _parts(state)[0]
     saved = {it["epoch"] for it in _states_in(own)} - {None}
     datasets = (it for it in parts_of(loader.dataset) if isinstance(it, Dataset))
@@ -57,6 +59,11 @@ def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
         loader.next_iter_state = None
         loader.dataset.load_state_dict(own)
     return loader._get_iterator()
+
+
+def _state_until_then(loader: Any, state: Mapping[str, Any]) -> Any:
+    """The loader's own method would make that iterator, before the program has set its epoch."""
+    return deepcopy(state) if loader.next_iter_state is state else type(loader).state_dict(loader)
 
 
 def _states_in(own: object) -> Iterator[dict[str, Any]]:
