@@ -410,6 +410,48 @@ def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
     run_group(tmp_path, peek_in_a_split_model, [cluster.socket(name) for name in cluster.workers])
 
 
+def pack_in_a_split_model(_rank, socket, extra=None):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    rest = []
+
+    def pack(items):
+        """Hands on rows of three, and carries the rest into the next batch."""
+        rest.extend(it["x"] for it in items)
+        return {"x": torch.tensor([rest.pop(0) for _ in range(len(rest) // 3 * 3)])}
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = Model()
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
+    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
+        trainer.fit(module, DataModule(DataLoader(dataset, 40, collate_fn=pack)))
+    assert len(module.model.trained_on) == len(set(module.model.trained_on)) == 99
+
+
+def test_a_split_models_collate_fn_gets_each_sample_once(up, tmp_path):
+    run_group(tmp_path, pack_in_a_split_model, [up(1).socket("w0")] * 2)
+
+
+def pack_what_cannot_be_pickled(rank, socket):
+    pack_in_a_split_model(rank, socket, extra=memoryview(b""))
+
+
+def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(up, tmp_path):
+    run_group(tmp_path, pack_what_cannot_be_pickled, [up(1).socket("w0")] * 2)
+
+
 def prepared_by_accelerate(loader):
     from accelerate import Accelerator
 

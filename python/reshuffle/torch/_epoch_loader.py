@@ -5,7 +5,9 @@ import json
 import pickle
 import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
-from dataclasses import asdict
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -315,7 +317,10 @@ class EpochLoader:
         if self._replica and self._is_led and current.turns:
             start = current.position_after(0)
             if self._for_peeks[0] != start:
-                first = self._replica.broadcast(_apart(self._loader), current.turns[:PEEK_BATCHES])
+                loader = _apart(self._loader)
+                if not loader.num_workers:
+                    loader.collate_fn = partial(_put_off, loader.collate_fn)
+                first = self._replica.broadcast(loader, current.turns[:PEEK_BATCHES])
                 self._for_peeks = start, [pickle.dumps(it) for it in first]
 
     def _batches(self, current: Pass) -> Iterator[Any]:
@@ -328,7 +333,8 @@ class EpochLoader:
 
     def _look(self, current: Pass, first: list[bytes]) -> Iterator[Any]:
         """Needs no other rank for as long as it is a peek."""
-        yield from map(pickle.loads, first)
+        for it in map(pickle.loads, first):
+            yield self._loader.collate_fn(pickle.loads(it.samples)) if isinstance(it, _Uncollated) else it
         yield from islice(self._read(current), len(first), None)
 
     def _read(self, current: Pass) -> Iterator[Any]:
@@ -358,6 +364,18 @@ class EpochLoader:
                 )
             if reader.trained > PEEK_BATCHES:
                 _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
+
+
+@dataclass
+class _Uncollated:
+    samples: bytes
+
+
+def _put_off(collate: Callable[[Any], Any], samples: Any) -> Any:
+    """Leaves collating to a peek that may never come, since a packer would carry samples on into training."""
+    with suppress(Exception):
+        return _Uncollated(pickle.dumps(samples))
+    return collate(samples)
 
 
 def _apart(loader: DataLoader[Any]) -> DataLoader[Any]:
