@@ -671,21 +671,24 @@ def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, ord
     assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
 
 
+class Wrapper:
+    """Passes on a loader's batches and what a trainer needs of it, but not its state."""
+
+    def __init__(self, loader):
+        self.loader, self.dataset, self.sampler = loader, loader.dataset, getattr(loader, "sampler", None)
+
+    def __len__(self):
+        return len(self.loader)
+
+    def __iter__(self):
+        yield from self.loader
+
+
 @pytest.mark.filterwarnings("ignore")
 def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
     from transformers import TrainingArguments
 
     from reshuffle.transformers import Trainer
-
-    class Wrapper:
-        def __init__(self, loader):
-            self.loader, self.dataset = loader, loader.dataset
-
-        def __len__(self):
-            return len(self.loader)
-
-        def __iter__(self):
-            yield from self.loader
 
     class Wrapping(Trainer):
         def get_train_dataloader(self):
@@ -1465,16 +1468,6 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
 
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 1.0)
-
-    class Wrapper:
-        def __init__(self, loader):
-            self.loader, self.sampler = loader, loader.sampler
-
-        def __len__(self):
-            return len(self.loader)
-
-        def __iter__(self):
-            yield from self.loader
 
     class Data(DataModule):
         def train_dataloader(self):
