@@ -7,6 +7,7 @@ import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import islice, pairwise, product
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -410,7 +411,7 @@ def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
     run_group(tmp_path, peek_in_a_split_model, [cluster.socket(name) for name in cluster.workers])
 
 
-def pack_in_a_split_model(_rank, socket, extra=None):
+def pack_in_a_split_model(folder, can_be_pickled, rank, socket):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -433,23 +434,27 @@ def pack_in_a_split_model(_rank, socket, extra=None):
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters())
 
+    extra = None if can_be_pickled else memoryview(b"")
     dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
     with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
         module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
         trainer.fit(module, DataModule(DataLoader(dataset, 40, collate_fn=pack)))
-    assert len(module.model.trained_on) == len(set(module.model.trained_on)) == 99
+    (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
+
+
+def expect_each_packed_once(up, folder, *, can_be_pickled):
+    run_group(folder, partial(pack_in_a_split_model, folder, can_be_pickled), [up(1).socket("w0")] * 2)
+    first, second = (json.loads((folder / f"{rank}.json").read_text()) for rank in range(2))
+    assert first == second
+    assert len(first) == len(set(first)) == 99
 
 
 def test_a_split_models_collate_fn_gets_each_sample_once(up, tmp_path):
-    run_group(tmp_path, pack_in_a_split_model, [up(1).socket("w0")] * 2)
-
-
-def pack_what_cannot_be_pickled(rank, socket):
-    pack_in_a_split_model(rank, socket, extra=memoryview(b""))
+    expect_each_packed_once(up, tmp_path, can_be_pickled=True)
 
 
 def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(up, tmp_path):
-    run_group(tmp_path, pack_what_cannot_be_pickled, [up(1).socket("w0")] * 2)
+    expect_each_packed_once(up, tmp_path, can_be_pickled=False)
 
 
 def prepared_by_accelerate(loader):
