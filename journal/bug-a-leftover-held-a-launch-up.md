@@ -7,11 +7,11 @@ Had the third been dead, it would have begun at once.
 
 **Cause.** [Half of the members](bug-an-earlier-launch-went-on.md) ruled an earlier launch out only if its masters were silent. Any that answered was waited for.
 
-**Fix.** It is not waited for if it is ruled out, each master that answers says that it has no quorum, and the head's master is not among them (`launch/earlier.rs`).
-The last is needed, since a head gives the places of machines that have left to others, and the launch then goes on. If the head has no master, nothing speaks for it, and the new launch waits as before.
+**A fix that was undone.** It was not waited for if it was ruled out, each master that answered had no quorum, and the head's master was silent. A tester of the operator's tools paused just that master.
+The new launch began, the head gave the places of the machines that had left to others, and one epoch had two memberships. A silent head may be a live one, and a wait with a clear line is the milder bug.
 
-**Cost.** One more question to the head's master, which takes up to 5 s if that is silent. `launch.json` gains a field.
+**Still open.** Stop the machine that is left, or give `--replace`.
 
-**Test.** `test_a_minority_of_an_earlier_launch_is_waited_for_only_if_it_can_take_machines_in` in tests/test_launch.py.
+**Tests.** In tests/test_launch.py, `test_a_paused_master_does_not_pass_for_a_lost_head`, and `test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head`, which fails.
 
-**Case.** `leftover_blocks_launch`.
+**Cases.** `leftover_blocks_launch`, `paused_master_passes_for_a_lost_head`.

@@ -42,6 +42,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then` | etcd shows [just what it would if all the job's machines were lost](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
+| `test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head` | [A lost head looks like a paused one](bug-a-leftover-held-a-launch-up.md), which can take machines in. |
 
 ## A worker, its disk and the corpus
 

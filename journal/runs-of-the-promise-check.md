@@ -68,7 +68,7 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
-and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent. [It is fixed](bug-a-leftover-held-a-launch-up.md).
+and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent. [Its fix was later undone](bug-a-leftover-held-a-launch-up.md).
 At 43036d6 the same case, by hand, went through in 3 or 4 s, three times with the freeze and three times without.
 
 **The other reports at 4837325.** In `replaced`, a cut healed while both processes ran, and the new one rightly exited over its name. And old processes that had etcd on their side took the lead, after the other

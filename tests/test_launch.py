@@ -386,18 +386,34 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
     assert_refused_by_all(first, "a later launch of this job has replaced this one")
 
 
-@pytest.mark.parametrize("left", ["a standby", "the head"])
-def test_a_minority_of_an_earlier_launch_is_waited_for_only_if_it_can_take_machines_in(site, corpus, left):
+def leave_one_machine_running(site, corpus, moved):
     first = dict(zip("abc", site.launch("abc", "--masters", 3, "--senders", 3), strict=True))
     train(list(first.values()), 0, corpus)
-    for host in (moved := "ab" if left == "a standby" else "bc"):
+    for host in moved:
         first[host].cut_power()
     site.new_port()
-    if left == "a standby":
-        train(site.launch(moved, "--launch-timeout", "30s"), 1, corpus)
-    else:
-        later = site.launch(moved, "--launch-timeout", "10s", command=["true"])
-        assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+def test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head(site, corpus):
+    leave_one_machine_running(site, corpus, "ab")
+    train(site.launch("ab", "--launch-timeout", "30s"), 1, corpus)
+
+
+def test_a_minority_of_an_earlier_launch_is_waited_for_if_it_can_take_machines_in(site, corpus):
+    leave_one_machine_running(site, corpus, "bc")
+    later = site.launch("bc", "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):
+    head, _, *moved = first = site.launch("abcd", "--masters", 2, "--senders", 2)
+    train(first, 0, corpus)
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    for machine in moved:
+        machine.cut_power()
+    site.new_port()
+    later = site.launch("cd", "--launch-timeout", "15s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):

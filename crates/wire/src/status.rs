@@ -75,9 +75,6 @@ pub struct LaunchReport {
     pub awaited: Option<String>,
     /// The worker is a member, and is not there.
     pub misses_worker: bool,
-    /// The master hears too few workers to release an epoch.
-    #[serde(default)]
-    pub lacks_quorum: bool,
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,

@@ -54,13 +54,7 @@ impl Earlier {
             }
             _ if !reports.is_empty() => {
                 let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
-                // With no head it takes in no machine, so a majority that it has lost stays lost.
-                let cannot_recover = || {
-                    !self.is_in_doubt
-                        && reports.iter().all(|report| report.lacks_quorum)
-                        && last.is_head_silent(&launch.security)
-                };
-                (!needs_this_machine && !cannot_recover()).then(|| {
+                (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
                          this machine; for a trial beside it, give another --dir, and with etcd another --etcd-job"

@@ -344,7 +344,6 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         rank: None,
         origin: None,
         masters: Vec::new(),
-        head_has_a_master: false,
         evicts: false,
         may_go_on: false,
         has_etcd: false,

@@ -40,12 +40,6 @@ impl LastLaunch {
         ours.collect()
     }
 
-    /// By the head's own master. Of a head that has none, it is not known.
-    pub fn is_head_silent(&self, security: &Security) -> bool {
-        let heads = || Self { masters: self.masters.iter().take(1).copied().collect(), ..self.clone() };
-        self.head_has_a_master && heads().ask_masters(security, false).is_empty()
-    }
-
     /// Whether each master's machine answers that nothing listens there, or has a master of another launch.
     pub fn are_masters_gone(&self, security: &Security) -> bool {
         let request = ToMaster::AskLaunch { launch: self.id, worker: self.worker.clone(), has_ended: false };

@@ -138,7 +138,6 @@ impl Launch {
             rank,
             origin,
             masters,
-            head_has_a_master: start.head_has_a_master,
             evicts,
             may_go_on,
             has_etcd,

@@ -105,7 +105,6 @@ impl Master {
             launch: own.map_or(0, |own| own.id),
             awaited,
             misses_worker,
-            lacks_quorum: !self.hears_quorum(now),
             is_worker_silent,
             has_vote,
             silent,

@@ -261,7 +261,6 @@ fn participants(
     });
     let (masters, needs_the_head): (Vec<_>, _) =
         (masters.collect(), !(1..machines.len()).any(|at| has_master(&at)));
-    let head_has_a_master = has_master(&0);
     let beside_masters: Vec<_> = (0..machines.len()).filter(has_master).map(|at| names[at].clone()).collect();
 
     let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
@@ -273,7 +272,6 @@ fn participants(
             members,
             masters,
             beside_masters: beside_masters.clone(),
-            head_has_a_master,
             needs_the_head,
             head,
             follows,

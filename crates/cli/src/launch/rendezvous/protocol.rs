@@ -208,9 +208,6 @@ pub struct LastLaunch {
     pub origin: Option<Origin>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
-    /// That is then the first.
-    #[serde(default)]
-    pub head_has_a_master: bool,
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,
@@ -273,8 +270,6 @@ pub struct Start {
     /// The workers of the masters' machines.
     #[serde(default)]
     pub beside_masters: Vec<String>,
-    #[serde(default)]
-    pub head_has_a_master: bool,
     /// The job cannot outlive the head, which has every master.
     pub needs_the_head: bool,
     /// The head's incarnation. Launches that know nothing of each other may have one id, but not one head.

@@ -181,7 +181,6 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         rank: None,
         origin: None,
         masters: Vec::new(),
-        head_has_a_master: false,
         evicts: true,
         may_go_on: true,
         has_etcd: false,
