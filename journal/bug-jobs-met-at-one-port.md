@@ -14,7 +14,10 @@ port.
 
 **Later.** The check of promises found that jobs still mixed if both had one `--port`, or if two of Slurm's jobs named one head, as the usual `MASTER_ADDR` does. Each of those switched
 a comparison off, for the sake of rare launches that are right. Now only those are exempt: one in which each machine's torchrun stays on that machine, with a `--port`, and one that names its head and has more machines
-than the step has nodes, and so takes several of Slurm's jobs. Cost: machines with one `--port` must agree on `MASTER_PORT` even if their command ignores it. The tests are `slurms_jobs_differ_unless_a_launch_takes_several` and
+than the step has tasks, and so takes several of Slurm's jobs. Cost: machines with one `--port` must agree on `MASTER_PORT` even if their command ignores it. The tests are `slurms_jobs_differ_unless_a_launch_takes_several` and
 `torchruns_ports_tell_jobs_apart_at_a_port_of_ours_unless_each_machine_has_its_own_torchrun`, in `launch/place/tests.rs`.
 
-**Cases.** `launch/two_ports_one_meeting`, `launch/port_26000`, `jobs_mix`.
+**Still open.** A launch typed in two interactive jobs of eight tasks each is refused. Counting the step's nodes let it through, and was undone: a tester of the operator's tools found that two jobs of
+two tasks on one node then mixed. Unset `SLURM_JOB_ID` for such a launch (`test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` in `tests/test_launch.py`).
+
+**Cases.** `launch/two_ports_one_meeting`, `launch/port_26000`, `jobs_mix`, `slurm_jobs_on_one_node_mix`, `two_slurm_allocations`.

@@ -285,6 +285,15 @@ def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed
     assert members() == names
 
 
+def test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks(site, corpus):
+    def start(rank):
+        step = {"SLURM_STEP_NODELIST": f"gpu{rank}", "SLURM_STEP_NUM_NODES": 1, "SLURM_STEP_NUM_TASKS": 8}
+        flags = ["--machines", 2, "--machine-rank", rank, "--head", "127.0.0.1", "--launch-timeout", "15s"]
+        return site.start("ab"[rank], *flags, command=["true"], SLURM_JOB_ID=rank + 1, SLURM_PROCID=0, **step)
+
+    assert [machine.exit_code() for machine in [start(0), start(1)]] == [0, 0]
+
+
 def run_an_epoch(site, corpus, hosts, *flags):
     """Returns the workers' names, and the job's scheme."""
     machines = site.launch(hosts, *flags)

@@ -144,10 +144,9 @@ impl Place {
         // Launchers that each stay on their machine may each have a port, if the machines meet on one of ours.
         let is_port_shared = port.is_none() || launchers.machines != Some(MachineCount::ONE);
         let (named, step) = (own.or(launchers), slurm::hints(environment)?);
-        let steps_machines = variable(environment, "SLURM_STEP_NUM_NODES")?.or(step.machines);
-        // A launch is over several of Slurm's jobs only if it names its head, and has more machines than this step.
+        // A launch is over several of Slurm's jobs only if it names its head, and has more machines than this step has tasks.
         let is_over_jobs = named.head.is_some()
-            && named.machines.zip(steps_machines).is_some_and(|(launch, step)| launch.max > step.max);
+            && named.machines.zip(step.machines).is_some_and(|(launch, step)| launch.max > step.max);
         let slurm_job = if is_over_jobs { None } else { slurm::job(environment)? };
         let hints = named.or(step).or(one_process_each);
         let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();

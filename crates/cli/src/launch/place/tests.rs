@@ -99,7 +99,7 @@ fn slurms_jobs_differ_unless_a_launch_takes_several() {
         ("PET_RDZV_ENDPOINT=r2gpu07 NNODES=2:9", true),
         ("NNODES=10", true),
         ("MASTER_ADDR=r2gpu07 NNODES=10", false),
-        ("MASTER_ADDR=r2gpu07 NNODES=2 NODE_RANK=1 SLURM_STEP_NUM_NODES=1", false),
+        ("MASTER_ADDR=r2gpu07 NNODES=9 NODE_RANK=5 SLURM_STEP_NUM_NODES=1", true),
         ("MASTER_ADDR=r2gpu07 NNODES=2 NODE_RANK=1 SLURM_STEP_NUM_NODES=2", true),
         ("MASTER_ADDR=r2gpu07 NNODES=2:10", false),
     ] {
