@@ -14,5 +14,9 @@ A link on its line that led elsewhere by then went unnoticed. If the two differe
 **Later.** A tester of this fix found that a trial's folder outranked the job's own, if that had 0.1.0's note or an older path, and the names changed. All folders of one job now match equally well.
 And on a machine with no master, 0.1.0's notes told no jobs apart, so the worker's record is read there. The test is `test_a_launch_finds_its_folders_by_the_notes_of_the_first_release`.
 A survivor that was now of rank 0 took the folder in which it had been tried alone, so a launch of several prefers a folder of several (`test_a_survivor_passes_over_the_folder_in_which_it_was_tried_alone`).
+That first went by the launch's first members, so a job that had begun on one machine and grown lost to a trial on two. `launch.json` now says whether the line allowed only one machine
+(`test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two`).
 
-**Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`, `survivor_takes_the_trials_folder`.
+**Still open.** Any other trial of the same job under the same `--dir` leaves a folder like the job's own, and only the rank tells them apart.
+
+**Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`, `survivor_takes_the_trials_folder`, `grown_job_takes_the_trials_folders`.

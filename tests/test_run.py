@@ -341,6 +341,31 @@ def test_a_survivor_passes_over_the_folder_in_which_it_was_tried_alone(site, cor
     assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
 
 
+def test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone(site, corpus):
+    train(job := site.launch("ab"), 0, corpus)
+    site.new_port()
+    trial = site.start("b", NNODES="1:2", NODE_RANK=0, PET_RDZV_CONF="last_call_timeout=1")
+    train([trial], 0, corpus)
+    finish([*job, trial])
+    assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):
+    def start(rank):
+        return site.start("ab"[rank], NNODES="1:2", NODE_RANK=rank, PET_RDZV_CONF="last_call_timeout=1")
+
+    train([head := start(0)], 0, corpus)
+    job = [head, start(1)]
+    wait_until(lambda: len(head.status()["members"]) == 2, "the job has grown")
+    train(job, 1, corpus)
+    site.new_port()
+    train(trial := site.launch("ab"), 0, corpus)
+    finish(job + trial)
+    train(again := site.launch("ab"), 2, corpus)
+    for machine in again:
+        assert f"logs are in {machine.dir}/run-0" in machine.log.read_text()
+
+
 def test_the_program_may_be_installed_again_while_the_machines_gather(site, corpus, tmp_path):
     def install():
         shutil.copy(shutil.which("reshuffle"), tmp_path / "new")

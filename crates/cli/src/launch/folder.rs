@@ -79,8 +79,8 @@ impl MachineFolder {
         let with_merit = |(number, last): &(u32, LastLaunch)| {
             let (likeness, had_our_rank) = (likeness(last.job), last.rank == place.rank);
             // A machine that is tried alone has rank 0, as a survivor may have now.
-            let was_with_others = likeness.is_some() && place.machines.max > 1 && last.members.count() > 1;
-            let merit = (likeness, was_with_others, had_our_rank);
+            let was_for_several = likeness.is_some() && place.machines.max > 1 && !last.is_for_one_machine;
+            let merit = (likeness, was_for_several, had_our_rank);
             (likeness.is_some() || had_our_rank).then_some((Reverse(merit), *number))
         };
         let preferred: BTreeSet<_> = known.iter().filter_map(with_merit).collect();
@@ -344,6 +344,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         rank: None,
         origin: None,
         masters: Vec::new(),
+        is_for_one_machine: false,
         evicts: false,
         may_go_on: false,
         has_etcd: false,

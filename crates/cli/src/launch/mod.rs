@@ -138,6 +138,7 @@ impl Launch {
             rank,
             origin,
             masters,
+            is_for_one_machine: self.place.machines.max == 1,
             evicts,
             may_go_on,
             has_etcd,

@@ -208,6 +208,9 @@ pub struct LastLaunch {
     pub origin: Option<Origin>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
+    /// It could never have had another. `members` does not tell, since a launch may grow.
+    #[serde(default)]
+    pub is_for_one_machine: bool,
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,

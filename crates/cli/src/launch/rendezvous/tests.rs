@@ -181,6 +181,7 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         rank: None,
         origin: None,
         masters: Vec::new(),
+        is_for_one_machine: false,
         evicts: true,
         may_go_on: true,
         has_etcd: false,
