@@ -13,6 +13,9 @@ finishes or undoes a change that was cut short. For a folder of 0.1.0 it is take
 **Test.** `test_a_change_of_membership_outlives_a_start_that_failed` in `tests/test_one_fault.py`.
 
 **Later.** With its master's folder lost and twice the `--workers` or more, `up` never came up: the workers that had the record were too few of the blank master's members. That master now starts with the earlier number,
-and `up` adds the rest or removes it. The same held for fewer workers with one's folder lost too (`test_up_takes_other_workers_though_its_master_has_lost_the_record`).
+and `up` adds the rest (`test_up_takes_more_workers_though_its_master_has_lost_the_record`).
 
-**Cases.** `up_interrupted_undoes_members`, also with `--refused`, `up_grows_after_a_lost_master`, `up_shrinks_after_two_losses`.
+**Still open.** With fewer `--workers`, and the folders of the master and of one of those lost, `up` waits in silence. Starting the master with the earlier number here too was undone: a tester of the operator's tools found
+that a job whose members had changed then never came up after the loss of the master's folder alone (`test_up_takes_fewer_workers_after_a_removal_though_its_master_has_lost_the_record`).
+
+**Cases.** `up_interrupted_undoes_members`, also with `--refused`, `up_grows_after_a_lost_master`, `up_shrinks_after_two_losses`, `up_shrinks_after_a_change`, `up_hangs_silently_after_a_shrink`.

@@ -254,17 +254,34 @@ def test_a_change_of_membership_outlives_a_start_that_failed(up, corpus, tmp_pat
         assert larger.status()["members"] == larger.workers
 
 
-@pytest.mark.parametrize(("before", "after", "lost"), [(2, 5, []), (3, 2, ["workers/w0"])])
-def test_up_takes_other_workers_though_its_master_has_lost_the_record(
-    up, corpus, tmp_path, before, after, lost
-):
-    with up(before) as first:
-        first.epoch(3)
-    for folder in ["masters", *lost]:
+def assert_goes_on_without(folders, first, workers, corpus):
+    for folder in folders:
         shutil.rmtree(first.run / folder)
-    with Cluster(tmp_path / "corpus", first.run, after) as again:
+    with Cluster(first.run.parent / "corpus", first.run, workers) as again:
         assert again.status()["epoch"] == 3
         assert_whole(again.epoch(4), corpus)
+
+
+def test_up_takes_more_workers_though_its_master_has_lost_the_record(up, corpus):
+    with up(2) as first:
+        first.epoch(3)
+    assert_goes_on_without(["masters"], first, 5, corpus)
+
+
+def test_up_takes_fewer_workers_after_a_removal_though_its_master_has_lost_the_record(up, corpus):
+    with up(5) as first:
+        first.command("members", "remove", "w4")
+        first.epoch(3, first.workers[:4])
+    assert_goes_on_without(["masters"], first, 2, corpus)
+
+
+def test_up_takes_fewer_workers_though_its_master_and_one_of_them_have_lost_their_folders(
+    up, corpus, monkeypatch
+):
+    with up(3) as first:
+        first.epoch(3)
+    monkeypatch.setattr("cluster.PATIENCE_S", 30)
+    assert_goes_on_without(["masters", "workers/w0"], first, 2, corpus)
 
 
 def test_garbage_on_every_port_harms_nobody(up, corpus):

@@ -119,10 +119,10 @@ impl Cluster {
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        // A master that has lost its record takes it only from workers whose members are its own, or most of them.
+        // A master that has lost its record takes it only from workers that are most of its first members.
         let count = nodes.workers.names().len();
-        let founders =
-            workers_before.filter(|&before| before > 0 && cluster.folder.recorded_scheme().is_none());
+        let founders = workers_before
+            .filter(|before| (1..count).contains(before) && cluster.folder.recorded_scheme().is_none());
         cluster.start_masters(&corpus_args, job, nodes, founders.unwrap_or(count))?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
