@@ -11,4 +11,8 @@ For any other job's it waits, and says what to do.
 
 **Test.** `test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not` in `tests/test_launch.py`.
 
-**Case.** `next_experiment_with_etcd_job`.
+**Later.** A tester of the operator's tools began the next experiment on a machine that had left a running job, and paused that job's master for 6 s. The live record was deleted, and the job exited with 2.
+Now a machine deletes only the record of its own last launch, and only if it had that launch's only master or saw it end everywhere. Cost: after any other end, such as a power cut with several masters,
+the record must be deleted by hand, as the line says. The test is `test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_its_machine`.
+
+**Cases.** `next_experiment_with_etcd_job`, `waiting_experiment_deletes_a_live_record`.

@@ -194,6 +194,21 @@ def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not
     assert any("/epochs/" in key for key in etcd.list_keys())
 
 
+def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_its_machine(
+    site, corpus, etcd
+):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
+    head, _, left = job = site.launch("abc", *flags)
+    train(job, 0, corpus)
+    left.cut_power()
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
+    site.new_port()
+    experiment = site.launch("c", *flags, "--seed", 7, "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(experiment, "--etcd-job mine to be free")
+    assert any("/epochs/" in key for key in etcd.list_keys())
+
+
 @pytest.mark.usefixtures("credentials")
 def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so(site, corpus):
     def launch(**parts):

@@ -93,13 +93,17 @@ impl Launch {
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
-    /// there too, once it has no leader.
+    /// there too, if this machine knows that its launch is over.
     fn free_name(&self, name: &str, etcd: &Etcd, job: Job) -> Result<Option<String>, String> {
         let other = etcd.record()?.map(|record| record.state).filter(|state| state.spec.id() != job.id);
         let Some(other) = other else { return Ok(None) };
-        let was_ours =
-            |last: &LastLaunch| last.job.id == other.spec.id() && last.id >= other.roster.launch.id;
-        let is_free = self.folder.last_launch().is_some_and(was_ours) && etcd.delete_record()?;
+        // A launch that has no leader may still run, so that alone is no reason.
+        let has_ended_here = |last: &LastLaunch| {
+            (last.job.id, last.id) == (other.spec.id(), other.roster.launch.id)
+                && last.has_etcd
+                && !last.may_go_on
+        };
+        let is_free = self.folder.last_launch().is_some_and(has_ended_here) && etcd.delete_record()?;
         Ok((!is_free).then(|| {
             format!(
                 "--etcd-job {name} to be free, which another job has; give another name, or once that job is over \
