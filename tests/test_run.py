@@ -366,7 +366,8 @@ def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(
         assert f"logs are in {machine.dir}/run-0" in machine.log.read_text()
 
 
-def test_the_program_may_be_installed_again_while_the_machines_gather(site, corpus, tmp_path):
+@pytest.mark.parametrize("as_pip_does", [False, True])
+def test_the_program_may_be_installed_again_while_the_machines_gather(site, corpus, tmp_path, as_pip_does):
     def install():
         shutil.copy(shutil.which("reshuffle"), tmp_path / "new")
         (tmp_path / "new").rename(tmp_path / "bin/reshuffle")
@@ -375,6 +376,9 @@ def test_the_program_may_be_installed_again_while_the_machines_gather(site, corp
     install()
     head = site.start("a", NNODES=2, NODE_RANK=0, PATH=f"{tmp_path}/bin:{os.environ['PATH']}")
     wait_until((head.dir / "run-0").exists, "it runs")
+    if as_pip_does:
+        (tmp_path / "bin/reshuffle").rename(tmp_path / "old")
+        (tmp_path / "old").unlink()
     install()
     train([head, site.start("b", NNODES=2, NODE_RANK=1)], 0, corpus)
 

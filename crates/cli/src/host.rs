@@ -1,6 +1,14 @@
 //! What a process asks of the machine that it runs on.
 
-use std::{env, fs, io, os::unix::process::CommandExt, path::Path, process::Command, thread, time::Duration};
+use std::{
+    env, fs, io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::OnceLock,
+    thread,
+    time::Duration,
+};
 
 use anyhow::Context;
 use reshuffle_node::Memory;
@@ -145,11 +153,10 @@ pub fn path_text(path: &Path) -> anyhow::Result<String> {
     path.to_str().map(str::to_owned).with_context(|| format!("{path:?} is not UTF-8; use a plainer path"))
 }
 
-/// Where this program is installed. Linux marks the path once an install has replaced the file.
-pub fn program() -> io::Result<std::path::PathBuf> {
-    let path = env::current_exe()?;
-    let replaced = path.to_str().and_then(|text| text.strip_suffix(" (deleted)")).filter(|_| !path.exists());
-    Ok(replaced.map_or_else(|| path.clone(), Into::into))
+/// Where this program was at the first call. The system's answer follows the file, which an install moves away.
+pub fn program() -> io::Result<PathBuf> {
+    static PATH: OnceLock<PathBuf> = OnceLock::new();
+    PATH.get().cloned().map_or_else(|| env::current_exe().map(|path| PATH.get_or_init(|| path).clone()), Ok)
 }
 
 /// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.

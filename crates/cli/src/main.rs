@@ -89,6 +89,8 @@ fn main() {
 }
 
 fn exit_code() -> u8 {
+    // Before an install can move it.
+    _ = host::program();
     host::hear_of_children();
     let outcome = parse().and_then(|cli| {
         logging::start(cli.logs);
