@@ -1077,6 +1077,20 @@ fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_fi
     assert!(!stage.status().leads);
 }
 
+/// A node of the earlier job has called once, and no more for a minute.
+#[test]
+#[ignore = "a known issue"]
+fn a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped() {
+    let mut stage = Stage::new(1, Default::default());
+    let follows = Some((reshuffle_plan::JobId([1; 16]), 1));
+    stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows });
+    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
+    send_heartbeats(&mut stage, &[W0], 300);
+    stage.report_roll_call(&[W0], silent_standby());
+    stage.answer_polls(&[W0]);
+    assert!(stage.status().leads);
+}
+
 /// The worker leaves the second master just as its note is saved at the first, and comes there. A fourth is not running.
 #[test]
 #[ignore = "a known issue"]

@@ -339,6 +339,16 @@ mod tests {
         assert!(probing(false).prefers(GATHERED_AFTER, 1, &other, false));
     }
 
+    /// Wiped nodes of the job that runs, at a master that has guessed, look the same.
+    #[test]
+    #[ignore = "a known issue"]
+    fn a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address() {
+        let (mut search, mut other) = (probing(false), Standing { job: JobId([1; 16]), ..standing(true) });
+        other.progress.serial = 3;
+        search.set_standing(ms(1), Standing { has_heard_of_another: true, ..standing(false) });
+        assert!(!search.prefers(GATHERED_AFTER, 1, &other, false));
+    }
+
     #[test]
     fn nodes_stay_for_a_while_with_a_master_that_is_about_to_begin_the_job() {
         let (mut search, mut higher) = (probing(false), standing(false));
