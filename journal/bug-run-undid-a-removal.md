@@ -14,4 +14,8 @@ so it also keeps out a machine that has been evicted already. The electorate tak
 **Later.** A tester of this fix found that a newcomer was added again by any master's machine that had never seen it as a member. The head now lists a newcomer only until its command begins,
 and the machine that adds it notes that at once. It must be listed at two looks, which costs a newcomer up to a second (`test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed_it_all`).
 
-**Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`.
+**Still open.** A removal that comes before the newcomer's command has begun may be undone: by a master's machine that never saw it as a member, or by one whose request the removal overtook.
+Each sees just what it would if the joining had been lost, which it must repeat. Letting only the leader's machine add was tried. It left the second form, and no newcomer joined while that machine's `run` was paused.
+A fix needs the roster to say which machine was removed, and not only its name, since a replacement takes that.
+
+**Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`, `standby_adds_a_removed_newcomer`.

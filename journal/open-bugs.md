@@ -46,6 +46,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
 | `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |
 | `test_up_takes_fewer_workers_though_its_master_and_one_of_them_have_lost_their_folders` | The workers that have the record [are not most of the blank master's members](bug-a-failed-start-undid-a-change.md). |
+| `test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out`, `test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 
 ## A worker, its disk and the corpus
 

@@ -300,6 +300,54 @@ def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed
     assert members() == names
 
 
+def start_with_room_for_a_fourth(site, corpus, masters):
+    """Returns three machines, a call that starts the fourth, and the masters' addresses."""
+
+    def start(rank=3):
+        flags = ["--machines", "3:4", "--machine-rank", rank, "--masters", masters]
+        return site.start("abcd"[rank], *flags, PET_RDZV_CONF="last_call_timeout=1")
+
+    train(machines := [start(rank) for rank in range(3)], 0, corpus)
+    return machines, start, re.search(r"reshuffle status (\S+)`", machines[0].log.read_text())[1]
+
+
+def members_at(masters):
+    return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
+
+
+def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began(site, corpus):
+    machines, start, masters = start_with_room_for_a_fourth(site, corpus, 2)
+    machines[1].process.send_signal(signal.SIGSTOP)
+    newcomer = start()
+    wait_until(lambda: "worker" in newcomer.nodes(), "its worker runs")
+    newcomer.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "w3" in members_at(masters), "the newcomer is a member")
+    # The first returns once the joining is confirmed.
+    for verb in ("add", "remove"):
+        subprocess.run(["reshuffle", "members", masters, verb, "w3"], check=True)
+    machines[1].process.send_signal(signal.SIGCONT)
+    time.sleep(4)  # `run` looks every second
+    assert "w3" not in members_at(masters)
+
+
+def test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out(site, corpus):
+    machines, start, masters = start_with_room_for_a_fourth(site, corpus, 1)
+    workers = [machine.nodes()["worker"] for machine in machines[1:]]
+    for worker in workers:
+        os.kill(worker, signal.SIGSTOP)
+    start()
+    wait_until(lambda: "w3" in members_at(masters), "the newcomer is listed")
+    removal = subprocess.Popen(["reshuffle", "members", masters, "remove", "w3"])
+    wait_until(
+        lambda: removal.poll() is not None or "w3" not in members_at(masters), "the master has the removal"
+    )
+    for worker in workers:
+        os.kill(worker, signal.SIGCONT)
+    is_confirmed = removal.wait() == 0
+    time.sleep(4)  # `run` looks every second
+    assert not (is_confirmed and "w3" in members_at(masters))
+
+
 def test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks(site, corpus):
     def start(rank):
         step = {"SLURM_STEP_NODELIST": f"gpu{rank}", "SLURM_STEP_NUM_NODES": 1, "SLURM_STEP_NUM_TASKS": 8}
