@@ -43,7 +43,7 @@ Both were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds
 
 Seed 1081000293 was called stuck, and was only slow. Its cap of 350 bit/s was chosen for a corpus of one sample, of 29 bytes. The rest of an epoch gave that sample to each of 17 workers, at 166 bytes a fetch, and their pings took half of the link.
 That is 129 s with nothing lost, against a deadline of 120. The allowance for such repeats left out a rest that was released early, and all but the samples' own bytes.
-It now covers both, at the 100 bytes a sample that the cap is chosen by. In return it is earned only by repeats that have crossed the link, so a job that is stuck no longer gets any.
+It now covers both, at the 100 bytes a sample that the cap is chosen by. In return it is earned only by samples that have crossed the link, up to the number of repeats, so a job that is stuck no longer gets any.
 
 In seed 8081006229 a worker was said to revoke a lease too soon. The members had changed, and all its ranks had asked for the same epoch again, which is to ask for another slice. The judge knew that, and looked away for as long as the members differed.
 When they changed back, it demanded the old lease again. It now demands a lease at all times until every rank has asked, and not afterwards.

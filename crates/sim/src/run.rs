@@ -205,16 +205,18 @@ impl World {
 
     /// The cap is chosen for one pass. But the rest of an epoch may give a sample to each of far more members than the
     /// corpus has samples, and on so slow a link their pings take half of it. Only what has crossed since the link's
-    /// counts were `sent` earns time, so a job that is stuck earns none.
+    /// counts were `sent` earns time, so a job that is stuck earns none. A rest that is already released can have
+    /// repeats to come only after an early start.
     fn run_while_repeats_cross(
         &mut self,
         sent: (u64, u64),
         done: impl Fn(&Self) -> bool,
     ) -> Result<bool, String> {
         let record = self.leader.and_then(|leader| self.ledger_store(leader).borrow().record.clone());
+        let was_early = record.as_ref().and_then(|it| it.epochs.last()).is_some_and(|it| it.filling_s > 0.0);
         let state = record.map(|it| it.state).filter(|state| {
             state.coming().is_some_and(|it| it.checkpoint.is_some())
-                || state.release.as_ref().is_some_and(|it| it.checkpoint.is_some())
+                || was_early && state.release.as_ref().is_some_and(|it| it.checkpoint.is_some())
         });
         let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else { return Ok(false) };
         let repeats = u64::from(state.roster.members.count().saturating_sub(state.spec.sizes.samples()));
