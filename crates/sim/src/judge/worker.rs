@@ -671,7 +671,7 @@ impl Knowledge {
                 last != held && (last.members != held.members || self.roster.as_ref() != Some(&held.members))
             })
         };
-        let all_ask = self.reading_ranks.is_empty();
+        let all_ask = self.reading_ranks.is_empty() && self.all_ranks(ranks, |_| true);
         if self.handed_over.as_ref().is_some_and(|held| is_left(held) || all_ask && is_superseded(held)) {
             self.handed_over = None;
         }
