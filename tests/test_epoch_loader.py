@@ -1270,6 +1270,27 @@ def test_what_comes_before_the_loop_does_not_use_up_a_short_rest(open_dataset, o
     assert loop.stepped_on == order[8 * (13 - left) :]
 
 
+def test_a_look_after_a_warm_up_does_not_use_up_a_short_rest(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for batch in islice(loader, 3):
+        Loop().backward(batch)
+    next(iter(loader))
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    assert loop.stepped_on == order[88:]
+
+
+def test_a_short_rest_may_be_trained_on_before_the_loop(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for batch in loader:
+        loop.backward(batch)
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    assert loop.stepped_on == order[88:]
+
+
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
     loader = resumed_after(12, open_dataset)
     Loop().backward(next(iter(loader)))
@@ -1493,6 +1514,50 @@ def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset,
         trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
         trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.validations.item()
+
+    assert fit() == fit(tmp_path / "epoch0.ckpt")
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs(open_dataset, tmp_path):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.weight, self.validated_after = torch.nn.Parameter(torch.zeros(())), []
+
+        def training_step(self, batch, batch_idx):
+            self.manual_backward(self.weight * batch["x"].sum())
+            self.latest = batch_idx
+            if (batch_idx + 1) % 5 == 0:
+                self.optimizers().step()
+                self.optimizers().zero_grad()
+
+        def validation_step(self, _):
+            if self.current_epoch:
+                self.validated_after.append(self.latest)
+
+        def on_train_epoch_end(self):
+            self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    class Data(DataModule):
+        def val_dataloader(self):
+            return DataLoader([0])
+
+    def fit(checkpoint=None):
+        options = {"logger": False, "enable_checkpointing": False, "check_val_every_n_epoch": None}
+        options |= {"val_check_interval": 10, "num_sanity_val_steps": 0}
+        trainer = lightning.Trainer(accelerator="cpu", max_epochs=2, **options)
+        trainer.fit(module := ByHand(), Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        return module.validated_after
 
     assert fit() == fit(tmp_path / "epoch0.ckpt")
 
