@@ -21,6 +21,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
 | `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
 | `test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs` | Lightning goes by [its total of batches](bug-lightning-lost-waiting-gradients.md), which has them twice. |
+| `test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled` | Only a collated batch can then be [sent to the ranks that may peek](bug-a-peek-on-one-rank-of-a-replica.md). |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
 | `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |
@@ -48,6 +49,10 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then` | etcd shows [just what it would if all the job's machines were lost](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
+| `test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head` | [A lost head looks like a paused one](bug-a-leftover-held-a-launch-up.md), which can take machines in. |
+| `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
+| `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |
+| `test_up_takes_fewer_workers_though_its_master_and_one_of_them_have_lost_their_folders` | The workers that have the record [are not most of the blank master's members](bug-a-failed-start-undid-a-change.md). |
 
 ## A worker, its disk and the corpus
 

@@ -7,6 +7,7 @@ import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import islice, pairwise, product
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -410,6 +411,52 @@ def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
     run_group(tmp_path, peek_in_a_split_model, [cluster.socket(name) for name in cluster.workers])
 
 
+def pack_in_a_split_model(folder, can_be_pickled, rank, socket):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    rest = []
+
+    def pack(items):
+        """Hands on rows of three, and carries the rest into the next batch."""
+        rest.extend(it["x"] for it in items)
+        return {"x": torch.tensor([rest.pop(0) for _ in range(len(rest) // 3 * 3)])}
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = Model()
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    extra = None if can_be_pickled else memoryview(b"")
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
+    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
+        trainer.fit(module, DataModule(DataLoader(dataset, 40, collate_fn=pack)))
+    (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
+
+
+def expect_each_packed_once(up, folder, *, can_be_pickled):
+    run_group(folder, partial(pack_in_a_split_model, folder, can_be_pickled), [up(1).socket("w0")] * 2)
+    first, second = (json.loads((folder / f"{rank}.json").read_text()) for rank in range(2))
+    assert first == second
+    assert len(first) == len(set(first)) == 99
+
+
+def test_a_split_models_collate_fn_gets_each_sample_once(up, tmp_path):
+    expect_each_packed_once(up, tmp_path, can_be_pickled=True)
+
+
+def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(up, tmp_path):
+    expect_each_packed_once(up, tmp_path, can_be_pickled=False)
+
+
 def prepared_by_accelerate(loader):
     from accelerate import Accelerator
 
@@ -629,21 +676,24 @@ def test_the_hugging_face_trainers_save_state_has_the_position(open_dataset, ord
     assert train(callbacks=[Stop]) + train(str(tmp_path)) == order
 
 
+class Wrapper:
+    """Passes on a loader's batches and what a trainer needs of it, but not its state."""
+
+    def __init__(self, loader):
+        self.loader, self.dataset, self.sampler = loader, loader.dataset, getattr(loader, "sampler", None)
+
+    def __len__(self):
+        return len(self.loader)
+
+    def __iter__(self):
+        yield from self.loader
+
+
 @pytest.mark.filterwarnings("ignore")
 def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
     from transformers import TrainingArguments
 
     from reshuffle.transformers import Trainer
-
-    class Wrapper:
-        def __init__(self, loader):
-            self.loader, self.dataset = loader, loader.dataset
-
-        def __len__(self):
-            return len(self.loader)
-
-        def __iter__(self):
-            yield from self.loader
 
     class Wrapping(Trainer):
         def get_train_dataloader(self):
@@ -1444,16 +1494,6 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
 
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 1.0)
-
-    class Wrapper:
-        def __init__(self, loader):
-            self.loader, self.sampler = loader, loader.sampler
-
-        def __len__(self):
-            return len(self.loader)
-
-        def __iter__(self):
-            yield from self.loader
 
     class Data(DataModule):
         def train_dataloader(self):

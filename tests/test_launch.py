@@ -194,6 +194,21 @@ def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not
     assert any("/epochs/" in key for key in etcd.list_keys())
 
 
+def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_its_machine(
+    site, corpus, etcd
+):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
+    head, _, left = job = site.launch("abc", *flags)
+    train(job, 0, corpus)
+    left.cut_power()
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
+    site.new_port()
+    experiment = site.launch("c", *flags, "--seed", 7, "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(experiment, "--etcd-job mine to be free")
+    assert any("/epochs/" in key for key in etcd.list_keys())
+
+
 @pytest.mark.usefixtures("credentials")
 def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so(site, corpus):
     def launch(**parts):
@@ -283,6 +298,15 @@ def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed
     machines[1].process.send_signal(signal.SIGCONT)
     time.sleep(4)  # `run` looks every second
     assert members() == names
+
+
+def test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks(site, corpus):
+    def start(rank):
+        step = {"SLURM_STEP_NODELIST": f"gpu{rank}", "SLURM_STEP_NUM_NODES": 1, "SLURM_STEP_NUM_TASKS": 8}
+        flags = ["--machines", 2, "--machine-rank", rank, "--head", "127.0.0.1", "--launch-timeout", "15s"]
+        return site.start("ab"[rank], *flags, command=["true"], SLURM_JOB_ID=rank + 1, SLURM_PROCID=0, **step)
+
+    assert [machine.exit_code() for machine in [start(0), start(1)]] == [0, 0]
 
 
 def run_an_epoch(site, corpus, hosts, *flags):
@@ -386,18 +410,34 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
     assert_refused_by_all(first, "a later launch of this job has replaced this one")
 
 
-@pytest.mark.parametrize("left", ["a standby", "the head"])
-def test_a_minority_of_an_earlier_launch_is_waited_for_only_if_it_can_take_machines_in(site, corpus, left):
+def leave_one_machine_running(site, corpus, moved):
     first = dict(zip("abc", site.launch("abc", "--masters", 3, "--senders", 3), strict=True))
     train(list(first.values()), 0, corpus)
-    for host in (moved := "ab" if left == "a standby" else "bc"):
+    for host in moved:
         first[host].cut_power()
     site.new_port()
-    if left == "a standby":
-        train(site.launch(moved, "--launch-timeout", "30s"), 1, corpus)
-    else:
-        later = site.launch(moved, "--launch-timeout", "10s", command=["true"])
-        assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+def test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head(site, corpus):
+    leave_one_machine_running(site, corpus, "ab")
+    train(site.launch("ab", "--launch-timeout", "30s"), 1, corpus)
+
+
+def test_a_minority_of_an_earlier_launch_is_waited_for_if_it_can_take_machines_in(site, corpus):
+    leave_one_machine_running(site, corpus, "bc")
+    later = site.launch("bc", "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):
+    head, _, *moved = first = site.launch("abcd", "--masters", 2, "--senders", 2)
+    train(first, 0, corpus)
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    for machine in moved:
+        machine.cut_power()
+    site.new_port()
+    later = site.launch("cd", "--launch-timeout", "15s", command=["true"])
+    assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):

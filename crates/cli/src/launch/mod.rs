@@ -138,7 +138,7 @@ impl Launch {
             rank,
             origin,
             masters,
-            head_has_a_master: start.head_has_a_master,
+            is_for_one_machine: self.place.machines.max == 1,
             evicts,
             may_go_on,
             has_etcd,

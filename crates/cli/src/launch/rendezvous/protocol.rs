@@ -208,9 +208,9 @@ pub struct LastLaunch {
     pub origin: Option<Origin>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
-    /// That is then the first.
+    /// It could never have had another. `members` does not tell, since a launch may grow.
     #[serde(default)]
-    pub head_has_a_master: bool,
+    pub is_for_one_machine: bool,
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,
@@ -273,8 +273,6 @@ pub struct Start {
     /// The workers of the masters' machines.
     #[serde(default)]
     pub beside_masters: Vec<String>,
-    #[serde(default)]
-    pub head_has_a_master: bool,
     /// The job cannot outlive the head, which has every master.
     pub needs_the_head: bool,
     /// The head's incarnation. Launches that know nothing of each other may have one id, but not one head.
