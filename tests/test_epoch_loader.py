@@ -457,6 +457,41 @@ def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(
     expect_each_packed_once(up, tmp_path, can_be_pickled=False)
 
 
+def mask_in_a_split_model(folder, rank, socket):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = Model()
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    class Data(DataModule):
+        def train_dataloader(self):
+            return Wrapper(super().train_dataloader())
+
+    def mask(items):
+        return {"x": torch.randint(100, (len(items),), generator=generator)}
+
+    generator, dataset = torch.Generator().manual_seed(rank), Dataset(socket, tail="pad")
+    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
+        trainer.fit(module, Data(DataLoader(dataset, 40, collate_fn=mask)))
+    (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
+
+
+def test_a_split_models_ranks_get_the_same_random_batches_through_a_wrapper(up, tmp_path):
+    run_group(tmp_path, partial(mask_in_a_split_model, tmp_path), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
 def prepared_by_accelerate(loader):
     from accelerate import Accelerator
 
