@@ -18,5 +18,8 @@ That first went by the launch's first members, so a job that had begun on one ma
 (`test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two`).
 
 **Still open.** Any other trial of the same job under the same `--dir` leaves a folder like the job's own, and only the rank tells them apart.
+A tester of the operator's tools found two more forms, for which no fix has been tried. The preference for a folder of several itself makes a job that has shrunk to one machine lose to a trial on two, whatever the rank
+(`test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two`). And since it goes by the line, 0.1.0's notes all count as of several
+(`test_a_survivor_passes_over_the_folder_in_which_the_first_release_tried_it_alone`).
 
-**Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`, `survivor_takes_the_trials_folder`, `grown_job_takes_the_trials_folders`.
+**Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`, `survivor_takes_the_trials_folder`, `grown_job_takes_the_trials_folders`, `survivor_folder`.

@@ -220,6 +220,12 @@ def finish(machines):
     assert [machine.exit_code() for machine in machines] == [0] * len(machines)
 
 
+def write_as_the_first_release(note):
+    """Leaves in a `launch.json` only what 0.1.0 wrote there."""
+    last = json.loads(note.read_text())
+    note.write_text(json.dumps({key: last[key] for key in ("id", "job", "worker", "members", "rank")}))
+
+
 def main():
     for line in sys.stdin:
         if line.startswith("exit"):

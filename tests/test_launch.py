@@ -15,7 +15,7 @@ import pytest
 import record_elastic
 from cluster import free_port, wait_until
 from etcd_server import Etcd
-from launches import assert_refused_by_all, finish, train
+from launches import assert_refused_by_all, finish, train, write_as_the_first_release
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -192,6 +192,33 @@ def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not
     [stranger] = site.launch("c", *flags, "--seed", 3)
     stranger.await_line("--etcd-job mine to be free")
     assert any("/epochs/" in key for key in etcd.list_keys())
+
+
+def assert_the_next_experiment_runs(site, hosts, *flags):
+    machines = site.launch(hosts, *flags, "--seed", 7, "--launch-timeout", "15s", command=["true"])
+    assert [machine.exit_code() for machine in machines] == [0] * len(hosts)
+
+
+def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stopped_first(site, corpus, etcd):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--masters", 2, "--senders", 2]
+    train(job := site.launch("ab", *flags), 0, corpus)
+    for machine in job:
+        machine.process.terminate()
+        machine.exit_code()
+    assert_the_next_experiment_runs(site, "ab", *flags)
+
+
+@pytest.mark.parametrize("written_by", ["the first release", "a later launch"])
+def test_the_next_experiment_takes_over_the_name_though_its_note_is_not_of_the_launch_in_etcd(
+    site, corpus, etcd, tmp_path, written_by
+):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
+    run_an_epoch(site, corpus, "a", *flags)
+    if written_by == "a later launch":
+        run_an_epoch(site, corpus, "a")
+    else:
+        write_as_the_first_release(tmp_path / "a/run-0/launch.json")
+    assert_the_next_experiment_runs(site, "a", *flags)
 
 
 def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_its_machine(

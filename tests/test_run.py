@@ -14,7 +14,7 @@ import pytest
 
 import reshuffle
 from cluster import free_port, is_running, wait_until, write_corpus
-from launches import assert_refused_by_all, await_end, family, finish, train
+from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -326,8 +326,7 @@ def test_a_launch_finds_its_folders_by_the_notes_of_the_first_release(site, corp
     train(second := site.launch("ab"), 0, corpus)
     finish(first + second)
     for note in tmp_path.glob("?/run-0/launch.json" if is_a_trial else "?/run-?/launch.json"):
-        last = json.loads(note.read_text())
-        note.write_text(json.dumps({key: last[key] for key in ("id", "job", "worker", "members", "rank")}))
+        write_as_the_first_release(note)
     for machine in site.launch("ab"):
         machine.await_line(f"logs are in {machine.dir}/")
         assert f"logs are in {machine.dir}/run-{int(not is_a_trial)}" in machine.log.read_text()
@@ -348,6 +347,26 @@ def test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone
     train([trial], 0, corpus)
     finish([*job, trial])
     assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_a_survivor_passes_over_the_folder_in_which_the_first_release_tried_it_alone(site, corpus, tmp_path):
+    train(job := site.launch("ab"), 0, corpus)
+    site.new_port()
+    train(trial := site.launch("b"), 0, corpus)
+    finish(job + trial)
+    for note in tmp_path.glob("?/run-?/launch.json"):
+        write_as_the_first_release(note)
+    assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two(site, corpus):
+    train(job := site.launch("ab"), 0, corpus)
+    finish(job)
+    train(job := site.launch("b"), 1, corpus)
+    site.new_port()
+    train(trial := site.launch("bc"), 0, corpus)
+    finish(job + trial)
+    assert train(site.launch("bd"), 2, corpus)[0] == "w1"
 
 
 def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):
