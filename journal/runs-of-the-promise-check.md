@@ -46,6 +46,10 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 43036d6 | `--launches`, seeds 930009, 930010 and 930019 to 930022. One began under 9c50b6a, and two kept to the rounds that lose machines or launches | 11 | 87 | 240 | none |
 | 0b4fb7c | seeds 930031 to 930036: four on the rounds that aim at masters, and two with no round left out | 26 | 117 | 1,742 | none |
 | 0b4fb7c | `--launches`, with DDP and `EpochLoader`: seeds 930037 to 930039. One began under 9c50b6a | 3 | 28 | 65 | none |
+| 54112db | seeds 940001 to 940004: each transport, with and without etcd, 5 and 17 members, with no round left out | 27 | 150 | 2,005 | none. One report was the check's own mistake, below |
+| 54112db | large samples, seed 940005; `--upgrade-from` 9c50b6a, 940006 | 13 | 80 | 964 | D28 in 1 |
+| 54112db | the rounds that aim at masters, with `replaced`, `old_machine` and `liar`: seeds 940007 and 940008 | 24 | 59 | 1,195 | none |
+| 54112db | `--launches`, with all five kinds of trainer: seeds 940009 to 940012 | 9 | 66 | 217 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -54,7 +58,7 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 
 **The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
 
-**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
+**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
 So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
 **The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.
@@ -68,8 +72,9 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
-and gave up at `--launch-timeout`. It asked whether half of the members had come only if the earlier masters were silent. [Its fix was later undone](bug-a-leftover-held-a-launch-up.md).
-At 43036d6 the same case, by hand, went through in 3 or 4 s, three times with the freeze and three times without.
+and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../README.md#reshuffle-run).
+43036d6 and 0b4fb7c had a fix, which [0b8cd0b undid](bug-a-leftover-held-a-launch-up.md), because it could give one epoch two memberships. At 54112db the same case, by hand, gave up again,
+once with the freeze and once without. It went through when the machine stayed frozen.
 
 **The other reports at 4837325.** In `replaced`, a cut healed while both processes ran, and the new one rightly exited over its name. And old processes that had etcd on their side took the lead, after the other
 had stepped down; the serials show one history. Under `--launches`, a torchrun that had long lost its store ignored SIGTERM, as it does with no `run` around it. And when all were killed,
@@ -77,7 +82,10 @@ PyTorch's error for its lost store came up through the dataset's checks, which u
 
 **By hand at 4837325,** for what the check leaves out. D45 held over 10,940 epochs, with a worker or the sender killed every second, and so did D113. D121 did not: two jobs became one launch if they differed in torchrun's port and
 had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`. [That is fixed](bug-jobs-met-at-one-port.md). At 43036d6 both pairs were refused three times of three, the machines of one job still met,
-and D113 held again. D45 was not tried again.
+and D113 held again. D45 was not tried again. At 54112db neither pair mixed, in one try each.
+
+**The report at 54112db** (seed 940004, `remove_half`) was of **release_is_kept**: trainers had had epoch 86, and the leader was said to be at 85. That status was 0.22 s old, and the release had come in between.
+The same leader, in the same term, said 86 next, and never went back. The check compares its last status with what trainers have got since, so it can report this again.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
