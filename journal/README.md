@@ -200,6 +200,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
+- [A signal to stop was lost as a launch started over](bug-a-signal-lost-in-a-start-over.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

@@ -75,7 +75,15 @@ impl Signals {
     /// Before an `exec`. A signal to stop that another thread takes ends the process, and any other waits for the next.
     pub fn hand_over() -> Result<()> {
         host::hold_signals(Self::heeded(), true);
-        Self::exit_while(&Arc::new(true.into()))
+        if getpid().is_init() {
+            return Self::exit_while(&Arc::new(true.into()));
+        }
+        // The kernel then ends it at once. A handler might not get to run before the `exec` ends its thread.
+        for signal in Self::heeded().filter(|signal| STOPPING_SIGNALS.contains(signal)) {
+            // SAFETY: the default action runs no code of ours.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
+        Ok(())
     }
 
     fn exit_while(flag: &Arc<AtomicBool>) -> Result<()> {
