@@ -1376,6 +1376,22 @@ fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
     }
 }
 
+/// A job that has lost its record and most of its disks under running trainers looks the same, and takes the command.
+#[test]
+fn a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running() {
+    let mut stage = Stage::new(3, Default::default());
+    stage.greet_as(W0, "w0", remembering(Some(record().state), None), caught_up_in(RUN, 1));
+    stage.greet(W1, "w1", WORKER);
+    stage.greet(W2, "w2", WORKER);
+    let mut job = (stage, vec![W0, W1, W2]);
+    (0..2).for_each(|_| job.0.answer_polls(&job.1));
+    assert!(!tells_of_an_epoch(&job) && !job.0.status().leads);
+    assert!(job.0.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+    job.0.say(OPERATOR, &change(&[], &[], true));
+    job.0.answer_polls(&job.1);
+    assert!(tells_of_an_epoch(&job) && job.0.status().leads);
+}
+
 #[test]
 fn a_job_that_has_begun_takes_no_epoch_from_the_leftover_of_a_worker_that_is_no_member() {
     let mut stage = elected(3);

@@ -12,7 +12,11 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{GATHER_FOR, Master, callers::WorkerSlot, election::MAX_COUNT};
+use super::{
+    GATHER_FOR, Master,
+    callers::{Votes, WorkerSlot},
+    election::MAX_COUNT,
+};
 use crate::{Outbox, Time, machine::ms, names::some_of};
 
 /// A worker that is turned away calls again sooner than this, even if other addresses are silent.
@@ -161,18 +165,17 @@ impl Master {
         None
     }
 
-    /// Whether the record is only a copy from under half of the workers' folders, none of which is known to be in use.
-    /// Those may be left from an earlier run, so nobody is told of its epoch, and nothing is decided. A master that
-    /// objects to a new job refuses it instead.
+    /// Whether the record is only a copy from under half of the workers. Those may be left from an earlier run, even if
+    /// they still run, so nobody is told of its epoch, and nothing is decided. A master that objects to a new job
+    /// refuses it instead.
     pub(super) fn may_be_left_over(&self) -> bool {
         let is_a_copy = self.record.term == 0 && self.launch.is_none();
         let Some(run) = self.record.state.run().filter(|_| is_a_copy) else { return false };
-        let bringers =
-            self.workers.values().filter(|it| it.rights.is_required && it.votes.brought_run == Some(run));
+        let brings = |votes: &Votes| votes.brought_run == Some(run) || votes.is_caught_up();
+        let bringers = self.workers.values().filter(|it| it.rights.is_required && brings(&it.votes));
         bringers.count() * 2 < self.electorate.required().len()
             && !self.takes_doubtful_copies
             && self.objection_to_founding().is_none()
-            && !self.workers.values().any(|slot| slot.votes.is_caught_up())
     }
 
     /// At an operator's word.
