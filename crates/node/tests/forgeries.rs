@@ -107,7 +107,7 @@ fn at_an_operators_word_a_blank_master_resumes_from_a_disk_with_no_seal_or_that_
 fn a_change_of_members_before_the_first_release_is_not_dropped_for_want_of_a_seal() {
     let (_, state, _) = having_released(b"the key before");
     let (first_members, members) = (Some(state.roster.members.clone()), Membership::numbered(2).unwrap());
-    let roster = Roster { version: 2, members, first_members, ..state.roster };
+    let roster = Roster { version: 2, term: 1, sign_offs: 1, members, first_members, ..state.roster };
     let mut stage = blank_master(OURS);
     stage.greet(W0, "w0", remembering(Some(JobState::new(state.spec, roster, None)), None));
     (0..10).for_each(|_| stage.wait());
@@ -187,6 +187,20 @@ fn a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery() {
     let mut standby = blank_master(OURS);
     standby.greet(LIAR, "w0", forged(state, None));
     assert_eq!(standby.status().epoch, None);
+}
+
+/// A master that has won no election seals nothing, though it takes an operator's change.
+#[test]
+fn a_change_that_no_master_has_confirmed_or_sealed_holds_up_no_job() {
+    let changed = Roster { run: 7, version: 3, ..Roster::first(config(1).members) };
+    let signed_off = Roster { term: 1, sign_offs: 1, ..changed.clone() };
+    let of_the_first_release = Roster { founders: None, ..changed.clone() };
+    for (roster, leads) in [(changed, true), (signed_off, false), (of_the_first_release, false)] {
+        let mut stage = blank_master(OURS);
+        stage.greet(W0, "w0", remembering(Some(JobState::new(config(1).spec, roster, None)), None));
+        follow(&mut stage);
+        assert_eq!(stage.status().leads, leads);
+    }
 }
 
 /// The real worker would say just that if the first master had died, and the standby must take over then.

@@ -213,7 +213,6 @@ fn faults_of_passing(seeds: std::ops::Range<u64>) -> Vec<Fault> {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_with_credentials_begins_after_two_masters_took_changes_that_neither_confirmed() {
     faults_of_passing(8_082_010_204..8_082_010_205);
 }

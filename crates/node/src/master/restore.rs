@@ -69,7 +69,9 @@ impl Master {
         out: &mut Outbox,
     ) -> Option<Order> {
         let (theirs, ours) = (copy.state, &self.record.state);
-        let has_a_past = theirs.release.is_some() || theirs.roster.version > 1;
+        // A change that no leader has signed off was never confirmed, and comes with no seal. 0.1.0 signed none off.
+        let may_be_confirmed = theirs.roster.sign_offs > 0 || theirs.roster.founders.is_none();
+        let has_a_past = theirs.release.is_some() || theirs.roster.version > 1 && may_be_confirmed;
         let line = if self.believes(copy) {
             self.objection_to_run(now, name, copy, out)
         } else if !self.is_sealed() && has_a_past && is_plausible(theirs) && theirs.key() > ours.key() {
