@@ -19,7 +19,7 @@ And a master that was waiting for etcd to elect it did not count as ahead.
 With etcd that holds wherever it is listed, since the job that it has guessed has keys of its own. An `--etcd-job` prevents that.
 
 **Cost.** A new job that lists the address of another that runs begins 13 s later. It waits if that one has no quorum, and for every master if an earlier job's running nodes list one of its own. It goes on once those are stopped and all its own masters answer, or after `keep --force`: the master has saved what it heard.
-If two jobs list each other's masters, the new one's nodes go to the one that runs.
+If two jobs list each other's masters, the new one waits, and [its nodes stay with it](bug-a-new-jobs-workers-served-an-old-one.md).
 If the master that guessed is listed first, the workers wait with it until it is stopped or has the job's manifest.
 
 **Tests.** `a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_a_master_is_silent` in `quorums.rs`, and `an_unused_master_is_behind_one_of_another_job_that_has_a_release` and the two after it.

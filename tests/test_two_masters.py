@@ -825,3 +825,32 @@ def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, 
     set_flag(cluster, "r0", "--master", f"{other},{flag(cluster, 'm0', '--listen')}")
     restart(cluster, "r0")
     assert_whole(cluster.epoch(9), corpus)
+
+
+def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_misses_its_name(up, corpus):
+    earlier, new = up(3, "--spare", 0), up(1, "--seed", 1)
+    addresses = [flag(cluster, "m0", "--listen") for cluster in (new, earlier)]
+    earlier.epoch(0)
+    for name in ("m0", "r0", "s0", "w0"):
+        new.kill(name)
+    for name in ("m0", "w0"):
+        shutil.rmtree(new.nodes[name]["dir"])
+    set_flag(earlier, "r0", "--master", ",".join(addresses))
+    restart(earlier, "r0")
+    earlier.epoch(7)
+    earlier.kill("w0")
+    set_flag(new, "w0", "--master", ",".join(addresses))
+    new.restart("m0")
+    record = Path(new.nodes["m0"]["dir"]) / "job.json"
+    wait_until(
+        lambda: record.exists() and b"has_heard" in record.read_bytes(), "the earlier relay has called"
+    )
+    new.restart("w0")
+
+    def advice():
+        return status_of(new, "m0")["next"]["blocked"] or ""
+
+    wait_until(lambda: "has another job" in advice(), "status says what to do")
+    with pytest.raises(TimeoutError):
+        new.connect("w0").epoch(0, 12)
+    assert earlier.worker_status("w0")["presence"] == "absent"

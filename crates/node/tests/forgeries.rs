@@ -167,7 +167,11 @@ fn only_a_master_can_void_votes() {
     let (mut standby, voided) = (blank_master(OURS), Voided(1, 5));
     standby.say(
         LIAR,
-        &ToMaster::AskStanding { voided: Some((config(1).spec.id(), voided, None)), follows: None },
+        &ToMaster::AskStanding {
+            voided: Some((config(1).spec.id(), voided, None)),
+            follows: None,
+            worker: None,
+        },
     );
     assert_eq!(standby.standing_told_to(LIAR).voided, None);
 }

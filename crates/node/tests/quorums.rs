@@ -1045,7 +1045,7 @@ fn a_first_master_that_has_been_asked_by_a_later_ones_node_lets_nobody_begin_a_j
         first.hang_up(W0);
         first.say(
             LinkId(99),
-            &ToMaster::AskStanding { voided: None, follows: Some((config(1).spec.id(), term)) },
+            &ToMaster::AskStanding { voided: None, follows: Some((config(1).spec.id(), term)), worker: None },
         );
         first.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
         assert_eq!(first.standing_told_to(RESTARTED).has_heard_of_another, term == 2);
@@ -1058,11 +1058,28 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
     let other_job = reshuffle_plan::JobId([1; 16]);
     for (is_shared, term) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let mut stage = Stage::start(config(1), None, AnyLedger { is_shared });
-        stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows: Some((other_job, term)) });
+        stage.say(
+            LinkId(99),
+            &ToMaster::AskStanding { voided: None, follows: Some((other_job, term)), worker: None },
+        );
         assert_eq!(begins_without_the_standby(&mut stage), term == 0);
         stage.greet(LinkId(40), "r0", RoleInfo::Relay { address: "r0".into() });
         stage.answer_polls(&[W0]);
         assert_eq!(stage.orders_to(LinkId(40)).any(|it| matches!(it, Order::Welcome { .. })), term == 0);
+    }
+}
+
+#[test]
+fn a_master_tells_a_worker_of_another_whether_it_misses_that_name() {
+    let mut stage = elected(3);
+    stage.hang_up(W2);
+    for (name, does_without) in [("w1", true), ("w2", false), ("w3", true)] {
+        send_heartbeats(&mut stage, &[W0, W1], 1);
+        stage.say(
+            LinkId(99),
+            &ToMaster::AskStanding { voided: None, follows: None, worker: Some(name.into()) },
+        );
+        assert_eq!(stage.standing_told_to(LinkId(99)).does_without_the_asker, does_without, "{name}");
     }
 }
 
@@ -1083,7 +1100,7 @@ fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_fi
 fn a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped() {
     let mut stage = Stage::new(1, Default::default());
     let follows = Some((reshuffle_plan::JobId([1; 16]), 1));
-    stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows });
+    stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows, worker: None });
     stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
     send_heartbeats(&mut stage, &[W0], 300);
     stage.report_roll_call(&[W0], silent_standby());
@@ -1257,7 +1274,7 @@ fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_
 fn term_of_an_idle_standby() -> u64 {
     let record = Record::new(0, JobState::new(config(1).spec, Roster::first(config(1).members), None));
     let mut standby = Stage::start(config(1), Some(record), AnyLedger { is_shared: false });
-    standby.say(W0, &ToMaster::AskStanding { voided: None, follows: None });
+    standby.say(W0, &ToMaster::AskStanding { voided: None, follows: None, worker: None });
     standby.standing_told_to(W0).ballot.term
 }
 

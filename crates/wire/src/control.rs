@@ -115,6 +115,9 @@ pub enum ToMaster {
         /// The job and the term of its present master.
         #[serde(default)]
         follows: Option<(JobId, Term)>,
+        /// Its name, if it is a worker that has no job yet.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        worker: Option<String>,
     },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
     AskLaunch { launch: LaunchId, worker: String, has_ended: bool },

@@ -113,6 +113,9 @@ pub struct RollCall {
     pub silent: Option<String>,
     /// The address of one that has a quorum, or knows of a later release or change of membership.
     pub ahead: Option<String>,
+    /// That one has another job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_other_job_ahead: bool,
     /// The highest that any of them has claimed, or has voided votes up to.
     pub term: Term,
     /// All that have answered have saved that votes are [void](Voided) up to this term.
@@ -146,6 +149,12 @@ pub struct Standing {
     pub has_quorum: bool,
     /// Some members have stayed with it for longer than they would if they could reach a better one.
     pub has_settled_workers: bool,
+    /// It has no quorum, though most of its members are with it. It does not announce a change of this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits_with_most: bool,
+    /// In answer to a worker: no member has that name, or the one that has is there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub does_without_the_asker: bool,
     /// It has been told that another master has had a later term, has got further, or has begun another run.
     #[serde(default)]
     pub has_heard_of_another: bool,

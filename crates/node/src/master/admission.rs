@@ -48,12 +48,15 @@ impl Master {
                 }
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
-            ToMaster::AskStanding { voided, follows } => {
+            ToMaster::AskStanding { voided, follows, worker } => {
                 // Also of another job, since this master may have only guessed at its own.
                 if follows.is_some_and(|(_, term)| term > self.record.term) {
                     self.note_another_master(out);
                 }
-                let standing = self.answer_the_roll(now, voided, out);
+                let mut standing = self.answer_the_roll(now, voided, out);
+                standing.does_without_the_asker = worker.is_some_and(|name| {
+                    !self.record.state.roster.members.contains(&name) || self.hears(now, &name)
+                });
                 self.answer_and_close(now, link, Order::Standing(standing), out)
             }
             ToMaster::AskLaunch { launch, worker, has_ended } => {

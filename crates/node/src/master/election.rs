@@ -147,11 +147,14 @@ impl Master {
     }
 
     pub(super) fn standing(&self, now: Time) -> Standing {
+        let has_quorum = self.hears_quorum(now);
         Standing {
             job: self.job,
             run: self.record.state.run().filter(|_| self.launch.is_none()),
             is_standby: false,
-            has_quorum: self.hears_quorum(now),
+            has_quorum,
+            waits_with_most: !has_quorum && self.hears_most_members(now),
+            does_without_the_asker: false,
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),

@@ -31,6 +31,12 @@ impl Master {
         self.workers.get(name).is_some_and(|slot| slot.is_live(now))
     }
 
+    /// Whether or not they have a vote.
+    pub(super) fn hears_most_members(&self, now: Time) -> bool {
+        let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
+        live * 2 > self.record.state.roster.members.names().len()
+    }
+
     /// Counts the time since the last call against every worker, if a majority was heard then and is now.
     pub(super) fn count_silence(&mut self, now: Time, elapsed: Duration) {
         let has_majority = self.hears_majority(now);
@@ -110,6 +116,13 @@ impl Master {
     pub(super) fn advice_without_quorum(&self, now: Time) -> String {
         if let Some(doubt) = &self.doubtful_copy {
             return doubt.line.clone();
+        }
+        if let Some(address) = self.other_job_ahead(now) {
+            return format!(
+                "the master at {address} has another job, which has begun; if these workers are that job's, stop \
+                 this master, or give it that job's manifest and settings; if they are a new job's, stop that one, \
+                 or take its address out of their --master"
+            );
         }
         let members = self.record.state.roster.members.names();
         let missing: BTreeSet<_> =

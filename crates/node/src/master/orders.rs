@@ -32,8 +32,7 @@ impl Master {
             return;
         }
         let (has_quorum, state) = (self.hears_quorum(now), &self.record.state);
-        let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
-        if !has_quorum && state.release.is_none() && live * 2 <= state.roster.members.names().len() {
+        if !has_quorum && state.release.is_none() && !self.hears_most_members(now) {
             return;
         }
         let (witness, may_be_left_over) = (self.witness(), self.may_be_left_over());

@@ -186,6 +186,11 @@ impl Master {
         self.roll_calls(now).find_map(|(call, since)| Some((clipped(call.ahead.clone()?), since)))
     }
 
+    pub(super) fn other_job_ahead(&self, now: Time) -> Option<String> {
+        let mut calls = self.roll_calls(now).filter(|(call, _)| call.is_other_job_ahead);
+        calls.find_map(|(call, _)| call.ahead.clone().map(clipped))
+    }
+
     /// Why other masters cannot be ruled out, unless they can.
     pub(super) fn doubt_about_other_masters(&self, now: Time) -> Option<String> {
         let lists_others =

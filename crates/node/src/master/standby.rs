@@ -23,6 +23,8 @@ impl MasterConfig {
             is_standby: true,
             has_quorum: false,
             has_settled_workers: false,
+            waits_with_most: false,
+            does_without_the_asker: false,
             has_heard_of_another: false,
             progress: copy.map(|copy| copy.state.progress()).unwrap_or_default(),
             signed_off: copy.map(|copy| copy.state.roster.signed_off()).unwrap_or_default(),

@@ -156,6 +156,8 @@ impl MasterLink {
         }
         let link = out.dial_master(&self.addresses[address]);
         let Identity { name, incarnation } = self.identity.clone();
+        let is_blank = matches!(role, RoleInfo::Worker { .. }) && self.job.is_none();
+        self.search.blank_worker = is_blank.then(|| name.clone());
         let (term_seen, role, voter) = (self.term, role.into(), self.voter.clone().into());
         out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter });
         self.session =
@@ -238,6 +240,7 @@ impl MasterLink {
         match &order {
             Order::Welcome { spec, .. } => {
                 (session.is_welcomed, self.wrong_job, self.job) = (true, None, Some(spec.id()));
+                self.search.blank_worker = None;
                 out.actions.push(Action::Follow(session.link));
             }
             Order::Direct(directive) => {

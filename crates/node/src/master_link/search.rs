@@ -31,6 +31,8 @@ pub const SETTLED_AFTER: Duration = ms(8000);
 
 #[derive(Default)]
 pub struct Search {
+    /// The node's name, while it is a worker that has no job.
+    pub blank_worker: Option<String>,
     /// Unanswered probes: the index of the address, and when it was dialled.
     probes: BTreeMap<LinkId, (usize, Time)>,
     probed_at: Option<Time>,
@@ -91,10 +93,8 @@ impl Search {
             if (index != present || may_have_moved) && !self.is_asking(index) {
                 let link = out.dial_master(address);
                 let voided = ours.voided.map(|(voided, seal)| (ours.job, voided, seal));
-                out.send(
-                    link,
-                    &ToMaster::AskStanding { voided, follows: Some((ours.job, ours.ballot.term)) },
-                );
+                let (follows, worker) = (Some((ours.job, ours.ballot.term)), self.blank_worker.clone());
+                out.send(link, &ToMaster::AskStanding { voided, follows, worker });
                 self.probes.insert(link, (index, now));
             }
         }
@@ -112,6 +112,11 @@ impl Search {
 
     pub fn note_answer(&mut self, now: Time, address: usize, standing: Standing) {
         self.answers.insert(address, (standing, now));
+        if let Some((present, _)) = &mut self.present
+            && present.ballot.master == standing.ballot.master
+        {
+            present.waits_with_most = standing.waits_with_most;
+        }
     }
 
     /// Absent unless there are other addresses than the present one, its master lacks a quorum, and the others
@@ -126,7 +131,7 @@ impl Search {
                 None => call.silent = Some(address.clone()),
                 Some((other, _)) if may_have_missed_the_job(&ours, other) => {
                     if !seems_a_stranger(&ours, index, other) {
-                        call.ahead = Some(address.clone());
+                        (call.ahead, call.is_other_job_ahead) = (Some(address.clone()), true);
                     } else if now < since + NODES_CALL_WITHIN {
                         return None;
                     }
@@ -134,7 +139,7 @@ impl Search {
                 Some((other, _)) if other.is_unrelated_to(&ours) => {}
                 Some((other, _)) => {
                     if other.has_quorum || other.knowledge() > ours.knowledge() {
-                        call.ahead = Some(address.clone());
+                        (call.ahead, call.is_other_job_ahead) = (Some(address.clone()), false);
                     }
                     call.is_first |= index == 0 && !other.has_heard_of_another;
                     let voided = match (ours.voided, other.voided) {
@@ -152,11 +157,13 @@ impl Search {
     /// Whether to leave the present master for the one at this index, which stands like this.
     pub fn prefers(&mut self, now: Time, address: usize, other: &Standing, has_a_job: bool) -> bool {
         let Some((present, since)) = self.present else { return false };
-        // A node that no master has welcomed cannot tell which job is its own, and takes the one that runs,
-        // or the one that has run at its first address.
+        // A node that no master has welcomed cannot tell which job is its own. It takes the one that has run at its
+        // first address. At a later one, a job must run and miss it, and the present one have too few to be meant.
         if present.job != other.job {
-            let is_likelier =
-                other.has_quorum || address == 0 && !other.is_standby && other.progress.serial > 0;
+            let is_likelier = match address {
+                0 => other.has_quorum || !other.is_standby && other.progress.serial > 0,
+                _ => other.has_quorum && !other.does_without_the_asker && !present.waits_with_most,
+            };
             // Until then the present one could not have begun its own.
             let since =
                 if seems_a_stranger(&present, address, other) { since + NODES_CALL_WITHIN } else { since };
@@ -213,6 +220,8 @@ mod tests {
             is_standby,
             has_quorum,
             has_settled_workers,
+            waits_with_most: false,
+            does_without_the_asker: false,
             has_heard_of_another: false,
             progress,
             signed_off,
@@ -339,7 +348,19 @@ mod tests {
         assert!(probing(false).prefers(GATHERED_AFTER, 1, &other, false));
     }
 
-    /// Wiped nodes of the job that runs, at a master that has guessed, look the same.
+    #[test]
+    fn a_new_jobs_workers_do_not_go_to_an_earlier_job_unless_they_are_few_and_it_misses_them() {
+        for (waits_with_most, does_without_the_asker) in [(false, false), (false, true), (true, false)] {
+            let mut search = probing(false);
+            let mut other = Standing { job: JobId([1; 16]), does_without_the_asker, ..standing(true) };
+            (other.progress.serial, other.ballot.master) = (3, 1);
+            search.note_answer(PROBE_OWN_ADDRESS_AFTER, 0, Standing { waits_with_most, ..standing(false) });
+            let leaves = search.prefers(ms(30_000), 1, &other, false);
+            assert_eq!(leaves, !waits_with_most && !does_without_the_asker);
+        }
+    }
+
+    /// Most of the new workers are late, and the earlier job misses one of this name. Its own, wiped, looks the same.
     #[test]
     #[ignore = "a known issue"]
     fn a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address() {

@@ -134,7 +134,7 @@ impl Stage {
     pub fn probe(&self, worker: LinkId, other: &mut Self) -> Option<Term> {
         let (Standing { job, voided, ballot, .. }, probe) = (self.standing_told_to(worker), LinkId(99));
         let (voided, follows) = (voided.map(|(voided, seal)| (job, voided, seal)), Some((job, ballot.term)));
-        other.say(probe, &ToMaster::AskStanding { voided, follows });
+        other.say(probe, &ToMaster::AskStanding { voided, follows, worker: None });
         other.standing_told_to(probe).voided.map(|(voided, _)| voided.1)
     }
 
