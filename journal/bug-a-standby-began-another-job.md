@@ -16,10 +16,27 @@ A second tester found two gaps. A first master that had guessed began its job be
 And a master that was waiting for etcd to elect it did not count as ahead.
 
 **What is left.** If no node has called since the master was replaced, and the others are silent, it is message for message a new job whose other master is not running, which must start.
-With etcd that holds wherever it is listed, since the job that it has guessed has keys of its own. An `--etcd-job` prevents that.
+That takes the first listed master's folder and every worker's, and is [the same as with a corpus that has not changed](bug-quorums-that-had-forgotten.md).
 
 **Cost.** A new job that lists the address of another that runs begins 13 s later. It waits if that one has no quorum, and for every master if an earlier job's running nodes list one of its own. It goes on once those are stopped and all its own masters answer, or after `keep --force`: the master has saved what it heard.
 If two jobs list each other's masters, the new one waits, and [its nodes stay with it](bug-a-new-jobs-workers-served-an-old-one.md).
 If the master that guessed is listed first, the workers wait with it until it is stopped or has the job's manifest.
 
 **Tests.** `a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_a_master_is_silent` in `quorums.rs`, and `an_unused_master_is_behind_one_of_another_job_that_has_a_release` and the two after it.
+
+## With etcd
+
+Case: `standby_begins_another_job_after_a_power_cut --etcd`, with the first master down.
+
+**How it showed.** As above, though etcd had the job's record, and wherever the master was listed.
+
+**Cause.** With no `--etcd-job`, the job that it had guessed has keys of its own, and etcd elected it there.
+
+**Fix.** Before it leads, a blank master with no `--etcd-job` reads the other unnamed jobs in etcd. If one has begun with the same corpus path, seed and spare, it has heard of another, and waits for every listed master.
+To require the first listed master with etcd too would have left that one free to guess, and made every new job depend on it.
+
+It sees nothing if etcd has lost that record, or lets its user read only the job's own keys, or if the corpus has another path on its machine. It then stands as a first master with no etcd does.
+
+**Cost.** Two requests for each job in etcd. The next job on a corpus that has changed needs all its masters, or `keep --force`, while the record of the last is not deleted.
+
+**Test.** `test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_another_is_silent` in `tests/test_replacements.py`.

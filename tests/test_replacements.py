@@ -394,3 +394,33 @@ def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):
     restart(cluster, "m0", wiped=True)
     cluster.restart("w1")
     assert all(slices_within(cluster, 1, cluster.workers, 8))
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+@pytest.mark.parametrize("seed", [0, 1])
+def test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_another_is_silent(
+    up, corpus, tmp_path, etcd_flags, seed
+):
+    """With another seed it is no guess, but a new job whose standby is not running."""
+    cluster = up(3, "--seed", 0, *etcd_flags)
+    argv = cluster.nodes["m0"]["argv"]
+    del argv[argv.index("--etcd-job") : argv.index("--etcd-job") + 2]
+    restart(cluster, "m0")
+    cluster.epoch(0)
+    addresses = describe_second_master(cluster), flag(cluster, "m0", "--listen")
+    cluster.kill("m0")
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
+    set_flag(cluster, "m1", "--seed", seed)
+    list_masters(cluster, *addresses, wiped=cluster.workers)
+    cluster.restart("m1")
+
+    def outcome():
+        status = status_of(cluster, "m1")
+        waits = status and "does not answer" in (status["next"]["blocked"] or "")
+        return "leads" if status.get("leads") else waits and "waits"
+
+    if seed:
+        wait_until(lambda: outcome() == "leads", "the new job begins")
+    else:
+        assert wait_until(outcome, "m1 leads or waits") == "waits"

@@ -1083,17 +1083,6 @@ fn a_master_tells_a_worker_of_another_whether_it_misses_that_name() {
     }
 }
 
-/// The job that it has guessed has keys of its own in etcd. A new job whose other master is not running looks the same.
-#[test]
-#[ignore = "a known issue"]
-fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_first_is_silent() {
-    let mut stage = Stage::start(config(1), None, AnyLedger { is_shared: true });
-    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
-    stage.report_roll_call(&[W0], RollCall { is_first: false, ..silent_standby() });
-    stage.answer_polls(&[W0]);
-    assert!(!stage.status().leads);
-}
-
 /// A node of the earlier job has called once, and no more for a minute.
 #[test]
 #[ignore = "a known issue"]

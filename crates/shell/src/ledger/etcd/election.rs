@@ -31,6 +31,7 @@ pub struct Candidate {
     name: String,
     spec: JobSpec,
     launch: Option<LaunchId>,
+    blank: Record,
     mirror: Mirror,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
@@ -67,6 +68,7 @@ impl Candidate {
             name,
             spec,
             launch,
+            blank: config.blank_record(),
             mirror,
             led_last,
             vacant_since,
@@ -128,6 +130,7 @@ impl Candidate {
             self.vacant_since = Some(vacant_since);
             return Ok(None);
         }
+        let may_have_guessed = self.may_have_guessed()?;
         let lease = Arc::new(Lease::grant(&self.etcd).map_err(Failure::EtcdUnavailable)?);
         if !self.etcd.claim(&self.name, self.launch, &lease, leader).map_err(Failure::EtcdUnavailable)? {
             return Ok(None);
@@ -138,13 +141,33 @@ impl Candidate {
         self.see(shared.as_ref());
         let key_of = |record: &Option<Record>| record.as_ref().map(|record| record.state.key());
         let shared_key = key_of(&shared);
-        let found = self.newest(shared).map_err(Failure::Fatal)?;
+        let mut found = self.newest(shared).map_err(Failure::Fatal)?;
         let was_found_behind = shared_key < key_of(&found);
+        if may_have_guessed && found.as_ref().is_none_or(Record::is_blank) {
+            found.get_or_insert_with(|| self.blank.clone()).has_heard_of_another = true;
+        }
         let (etcd, mirror) = (self.etcd.clone(), self.mirror.clone());
         Ok(Some(Leadership {
             ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
             lease,
             found,
+        }))
+    }
+
+    /// Whether it may be meant for a job that has begun under another name, on this corpus as that was then.
+    /// It then begins its own only once every listed master has answered.
+    fn may_have_guessed(&self) -> Result<bool, Failure> {
+        let is_blank = self.mirror.with(|copy| copy.is_none_or(Record::is_blank));
+        if !is_blank || self.launch.is_some() || !self.etcd.has_the_default_name(self.spec.id()) {
+            return Ok(false);
+        }
+        let jobs = self.etcd.unnamed_jobs().map_err(Failure::EtcdUnavailable)?;
+        Ok(jobs.iter().any(|other| {
+            let spec = &other.state.spec;
+            !other.is_blank()
+                && spec.id() != self.spec.id()
+                && (spec.seed, spec.spare) == (self.spec.seed, self.spec.spare)
+                && other.corpus.location == self.blank.corpus.location
         }))
     }
 

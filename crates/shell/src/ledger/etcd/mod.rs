@@ -31,7 +31,9 @@ use self::{
     gateway::{Gateway, from_base64, parse_u64, to_base64},
     parts::Parts,
 };
+use super::format;
 
+const ROOT: &str = "/reshuffle/";
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// etcd's default limit is 128.
 const CHANGES_A_TRANSACTION: usize = 120;
@@ -56,15 +58,19 @@ impl Etcd {
     pub fn new(members: Vec<String>, job: &str) -> Result<Self, String> {
         Ok(Self {
             gateway: Arc::new(Gateway::new(members)?),
-            leader_key: format!("/reshuffle/{job}/leader"),
-            record_prefix: format!("/reshuffle/{job}/record/"),
-            folder_key: format!("/reshuffle/{job}/folder"),
+            leader_key: format!("{ROOT}{job}/leader"),
+            record_prefix: format!("{ROOT}{job}/record/"),
+            folder_key: format!("{ROOT}{job}/folder"),
         })
     }
 
     /// The name of a job that is given none.
     pub fn default_name(job: JobId) -> String {
         format!("{:032x}", u128::from_be_bytes(job.0))
+    }
+
+    fn has_the_default_name(&self, job: JobId) -> bool {
+        self.leader_key == format!("{ROOT}{}/leader", Self::default_name(job))
     }
 
     /// Gives each member a turn at what may be repeated. A call that fails only moves on to the next.
@@ -142,6 +148,36 @@ impl Etcd {
         Ok(parts::join(&self.read()?).ok().flatten())
     }
 
+    /// The records of all jobs that were given no name, without their releases. A user whom etcd lets see only
+    /// some keys gets none.
+    fn unnamed_jobs(&self) -> Result<Vec<Record>, String> {
+        let (mut records, mut from) = (Vec::new(), ROOT.as_bytes().to_vec());
+        loop {
+            let (key, range_end) = (to_base64(&from), to_base64(end_of(ROOT)));
+            let request = json!({ "key": key, "range_end": range_end, "limit": 1, "keys_only": true });
+            let answer = match self.gateway.call("kv/range", &request, ANSWER_WITHIN) {
+                Err(line) if line.contains("permission denied") => return Ok(records),
+                answer => answer?,
+            };
+            let Some(key) = answer["kvs"].get(0).map(|pair| from_base64(&pair["key"])) else {
+                return Ok(records);
+            };
+            let name = key.get(ROOT.len()..).and_then(|rest| str::from_utf8(rest.get(..33)?).ok());
+            if let Some(name) = name.and_then(|name| name.strip_suffix('/'))
+                && name.bytes().all(|byte| byte.is_ascii_hexdigit())
+            {
+                let request = json!({ "key": to_base64(format!("{ROOT}{name}/record/{}", parts::JOB)) });
+                let answer = self.gateway.call("kv/range", &request, ANSWER_WITHIN)?;
+                records.extend(format::decode(&from_base64(&answer["kvs"][0]["value"])).ok());
+            }
+            // On to the next name, past this one's thousands of keys.
+            from = match key.iter().skip(ROOT.len()).position(|&byte| byte == b'/') {
+                Some(length) => [&key[..ROOT.len() + length], b"0"].concat(),
+                None => [&key[..], b"\0"].concat(),
+            };
+        }
+    }
+
     /// The launch of the master that leads, if one does. It is zero for one that was started by hand.
     pub fn leading_launch(&self) -> Result<Option<LaunchId>, String> {
         Ok(self.leader(ANSWER_WITHIN)?.map(|leader| leader.launch.unwrap_or(0)))
@@ -154,9 +190,7 @@ impl Etcd {
     }
 
     fn record_range(&self) -> Value {
-        // '0' follows '/', so this is every key with the prefix.
-        let end = format!("{}0", self.record_prefix.trim_end_matches('/'));
-        json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end) })
+        json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end_of(&self.record_prefix)) })
     }
 
     fn read(&self) -> Result<Parts, String> {
@@ -201,6 +235,11 @@ impl Etcd {
         let request = json!({ "compare": equalities, "success": operations });
         Ok(self.gateway.call("kv/txn", &request, ANSWER_WITHIN)?["succeeded"] == true)
     }
+}
+
+/// '0' follows '/', so this comes after every key with the prefix.
+fn end_of(prefix: &str) -> String {
+    format!("{}0", prefix.trim_end_matches('/'))
 }
 
 fn is_absent(key: &str) -> Value {

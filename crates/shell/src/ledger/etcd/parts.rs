@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 use crate::ledger::format::{self, RecordError};
 
 /// The rest of the record, and the version of all its keys.
-const JOB: &str = "job";
+pub const JOB: &str = "job";
 const RELEASE: &str = "release";
 const RELEASED_MEMBERS: &str = "released-members";
 /// A random number that every save replaces, and that the next is conditional on.
