@@ -204,6 +204,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One worker that was left running stood for a whole job](bug-one-running-worker-stood-for-a-job.md)
 - [An honest roster passed for a forgery](bug-an-honest-roster-passed-for-a-forgery.md)
 - [A new job's workers served an earlier job](bug-a-new-jobs-workers-served-an-old-one.md)
+- [A snapshot from before the job ended its masters](bug-a-snapshot-from-before-the-job.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

@@ -513,3 +513,29 @@ def test_etcd_with_mutual_tls(up, corpus, tmp_path, monkeypatch):
         assert etcd.value("/leader") == "m0"
     finally:
         etcd.kill()
+
+
+def test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back(
+    up, etcd, corpus, tmp_path
+):
+    cluster = up(3, "--masters", 2, "--etcd", etcd.url)
+    cluster.epoch(5)
+    for name in ("m0", "m1", "r0", "s0", *cluster.workers):
+        cluster.kill(name)
+    etcd.ctl("snapshot", "save", tmp_path / "snapshot")
+    etcd.ctl("del", "--prefix", "/reshuffle/")
+    for name in ("m0", "m1", *cluster.workers):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    for name in ("m0", "m1", "r0", "s0", *cluster.workers):
+        cluster.restart(name)
+    cluster.epoch(0)
+    for name in ("m0", "m1"):
+        argv = ("status", cluster.nodes[name]["dir"], "--json")
+        wait_until(lambda argv=argv: '"epoch":0' in reshuffle(*argv).stdout.replace(" ", ""), "it has a copy")
+
+    etcd.wipe()
+    etcd.restore_alone(tmp_path / "snapshot")
+    wait_until(lambda: cluster.exit_status("m0") or '"epoch":0' in etcd.value("/release"), "it is put back")
+    assert [cluster.exit_status(name) for name in ("m0", "m1")] == [None, None]
+    check_epoch(cluster, corpus, 1)
+    assert history(cluster) == [0, 1]

@@ -15,9 +15,9 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::control::{LaunchId, Term};
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror,
+    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror, Stored,
     lease::{LEASE, Lease},
-    parts::{self, Parts},
+    parts,
 };
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -40,6 +40,10 @@ pub struct Candidate {
     mirrored_at: Option<Instant>,
     /// The term and the serial of the first record that it read from etcd.
     first_seen: Option<(Term, u64)>,
+    /// etcd's revision when it last found no other run's record there.
+    read_in: u64,
+    /// The revision of an older one that it has found since. If that is written again, its run is in use.
+    came_back: Option<u64>,
     /// It may not begin the job, and has yet to see it go on.
     is_in_doubt: bool,
 }
@@ -74,6 +78,8 @@ impl Candidate {
             vacant_since,
             mirrored_at,
             first_seen,
+            read_in: 0,
+            came_back: None,
             is_in_doubt,
         }
     }
@@ -111,7 +117,7 @@ impl Candidate {
     }
 
     /// The job that has begun under this one's name, if that is another.
-    pub fn other_job(&self) -> Option<JobSpec> {
+    pub fn other_job(&mut self) -> Option<JobSpec> {
         let record = self.etcd_record().ok()??;
         (!record.is_blank() && record.check_job(&self.spec).is_err()).then_some(record.state.spec)
     }
@@ -148,7 +154,7 @@ impl Candidate {
         }
         let (etcd, mirror) = (self.etcd.clone(), self.mirror.clone());
         Ok(Some(Leadership {
-            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
+            ledger: EtcdLedger { etcd, lease: lease.clone(), stored: stored.parts, mirror, was_found_behind },
             lease,
             found,
         }))
@@ -196,19 +202,34 @@ impl Candidate {
         self.is_in_doubt &= seen <= *self.first_seen.get_or_insert(seen) || record.term == 0;
     }
 
-    fn is_wiped(&self) -> Result<bool, Failure> {
+    fn is_wiped(&mut self) -> Result<bool, Failure> {
         Ok(self.local_record().is_some() && self.etcd_record()?.is_none())
     }
 
-    fn etcd_record(&self) -> Result<Option<Record>, Failure> {
-        self.join(&self.etcd.read().map_err(Failure::EtcdUnavailable)?)
+    fn etcd_record(&mut self) -> Result<Option<Record>, Failure> {
+        let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
+        self.join(&stored)
     }
 
-    fn join(&self, stored: &Parts) -> Result<Option<Record>, Failure> {
+    /// Another run's record counts as none if it is older than what this master has read before. It has then come back
+    /// with a snapshot from when that run had the name.
+    fn join(&mut self, stored: &Stored) -> Result<Option<Record>, Failure> {
         let keys = &self.etcd.record_prefix;
-        parts::join(stored).map_err(|error| {
+        let record = parts::join(&stored.parts).map_err(|error| {
             Failure::Fatal(Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
-        })
+        })?;
+        let run_of = |record: &Record| (record.state.spec.id(), record.state.roster.run);
+        let runs = self
+            .mirror
+            .with(|copy| copy.filter(|it| !it.is_blank()).map(run_of))
+            .zip(record.as_ref().map(run_of));
+        if runs.is_none_or(|(ours, theirs)| ours == theirs) {
+            (self.read_in, self.came_back) = (stored.read_in, None);
+            return Ok(record);
+        }
+        let has_come_back = stored.written_in < self.read_in
+            && stored.written_in == *self.came_back.get_or_insert(stored.written_in);
+        Ok(record.filter(|_| !has_come_back))
     }
 
     fn local_record(&self) -> Option<Record> {
@@ -234,8 +255,9 @@ impl Candidate {
                 None => drop(records.remove(0)),
                 Some(_) => {
                     return Err(Exit::Fatal(format!(
-                        "this master's --dir is left from another run of this job than the one in etcd at {}; \
-                         give it an empty --dir, or the right --etcd-job",
+                        "this master's --dir is left from another run of this job than the one in etcd at {0}; \
+                         give it an empty --dir, or the right --etcd-job; or, if etcd was put back from before this \
+                         run, do `etcdctl del --prefix {0}`",
                         self.etcd.record_prefix
                     )));
                 }
