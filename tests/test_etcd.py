@@ -17,6 +17,7 @@ from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, w
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
+from test_two_masters import list_masters
 
 
 @pytest.fixture
@@ -539,3 +540,9 @@ def test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_b
     assert [cluster.exit_status(name) for name in ("m0", "m1")] == [None, None]
     check_epoch(cluster, corpus, 1)
     assert history(cluster) == [0, 1]
+
+
+def test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches(job, etcd, corpus):
+    list_masters(job, job.nodes["m1"]["address"])
+    check_epoch(job, corpus, 2)
+    assert etcd.value("/leader") == "m1"

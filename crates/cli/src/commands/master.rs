@@ -223,7 +223,8 @@ fn lead_when_elected(
     mut candidate: Candidate,
     mirror: &Mirror,
 ) -> Result<()> {
-    let mut standby = Standby(|| mirror.with(|copy| config.standing_by(copy)));
+    let mut standby =
+        Standby { standing: || mirror.with(|copy| config.standing_by(copy)), on_hello: candidate.on_hello() };
     loop {
         let won = network.answer_callers_during(&mut standby, || candidate.win(|| guess.drop_objection()))?;
         if won.is_err()
