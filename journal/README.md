@@ -206,6 +206,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job's workers served an earlier job](bug-a-new-jobs-workers-served-an-old-one.md)
 - [A snapshot from before the job ended its masters](bug-a-snapshot-from-before-the-job.md)
 - [A leader that no worker could reach kept its lease](bug-a-leader-out-of-reach-kept-its-lease.md)
+- [`slice` went by a former leader's members](bug-slice-of-a-former-leader.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

@@ -13,7 +13,6 @@ Found by a tester of the operator's tools.
 **Later.** `slice` also went by the record that an earlier launch's master had left in a `--dir`. It now asks for `--members` or the later launch's master, and `status` says whose record it shows
 (`test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_that` in `tests/test_launch.py`).
 
-**What is left.** With no etcd, a former leader's folder gives the slices of the members that it last knew (`test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left`). Nobody tells it
-that it was replaced, so its record is just that of a job which has stopped, for which `slice` must work. Not even `is_in_doubt` is set in it.
+A former leader's folder has [an entry of its own](bug-slice-of-a-former-leader.md).
 
-**Cases.** `slice_of_a_standby`, `up_waits_in_silence`, `alert_fires_under_peers`, `slice_of_a_former_master`, `slice_of_a_former_leader`.
+**Cases.** `slice_of_a_standby`, `up_waits_in_silence`, `alert_fires_under_peers`, `slice_of_a_former_master`.

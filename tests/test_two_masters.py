@@ -156,7 +156,8 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
         assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
 
 
-def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, corpus):
+def slice_of_a_former_leader(up, *stopped):
+    """Returns what `slice` says of m0's folder, and the keys that the trainer has got."""
     cluster = up(3)
     both = [flag(cluster, "m0", "--listen"), describe_second_master(cluster)]
     for name in ("r0", "s0", *cluster.workers):
@@ -168,9 +169,20 @@ def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, cor
     cluster.epoch(1)
     subprocess.run(["reshuffle", "members", both[1], "remove", "w2"], check=True)
     keys = cluster.epoch(2, ["w0", "w1"])["w0"].keys
+    for name in stopped:
+        cluster.kill(name)
     argv = ["reshuffle", "slice", flag(cluster, "m0", "--dir"), "--epoch", "2", "--worker", "w0"]
-    said = subprocess.run(argv, capture_output=True, text=True)
-    assert said.returncode or list(map(json.loads, said.stdout.splitlines())) == list(keys)
+    return subprocess.run(argv, capture_output=True, text=True), list(keys)
+
+
+def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, corpus):
+    said, keys = slice_of_a_former_leader(up)
+    assert list(map(json.loads, said.stdout.splitlines())) == keys
+
+
+def test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped(up, corpus):
+    said, keys = slice_of_a_former_leader(up, "m1")
+    assert said.returncode or list(map(json.loads, said.stdout.splitlines())) == keys
 
 
 def test_a_master_that_heard_nobody_evicts_nobody_when_the_first_comes_back(up, corpus):

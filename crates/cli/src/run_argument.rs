@@ -83,6 +83,24 @@ impl RunArgument {
         self.try_to_ask(&ToMaster::AskStatus)?.or_else(|unanswered| recorded.ok_or(unanswered))
     }
 
+    /// The status of the same run at whichever master that its workers list has had the latest term. Nobody tells a
+    /// former leader that it was replaced.
+    pub fn latest_after(&self, known: Status) -> Status {
+        let is_later = |other: &Status| {
+            (other.spec.id(), other.run) == (known.spec.id(), known.run)
+                && (other.launch, other.term, other.leads) > (known.launch, known.term, known.leads)
+        };
+        if known.leads || known.masters.is_empty() {
+            return known;
+        }
+        let ask = |security| {
+            operator::ask_among(&known.masters, &is_later, &ToMaster::AskStatus, &security, ANSWER_WITHIN)
+                .ok()
+        };
+        let later = self.security.load(needed_at_master(&ToMaster::AskStatus).roles).ok().and_then(ask);
+        later.unwrap_or(known)
+    }
+
     /// A folder stands only for the masters that run in it. The port of a job that has stopped may since have gone
     /// to another, with the same settings.
     fn is_ours(&self, master_dirs: &[PathBuf], live: &Status) -> bool {

@@ -72,6 +72,9 @@ pub struct Voter {
     pub fresh_start: Option<FreshStart>,
     /// It was given several addresses, so it may have followed another master before it restarted.
     pub knows_other_masters: bool,
+    /// Those addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub masters: Vec<String>,
     /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
     #[serde(default)]
     pub folder_secret: u64,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::Incarnation,
-    job_state::{LaunchId, Term},
+    job_state::{LaunchId, RunId, Term},
     shared_link::{LinkSettings, Tally},
 };
 
@@ -27,6 +27,12 @@ pub struct Status {
     /// Of the master's process that says this, which has posted it in its folder. Absent when none is running.
     #[serde(default)]
     pub master_incarnation: Option<Incarnation>,
+    /// Tells this run of the job from others with the same settings.
+    #[serde(default)]
+    pub run: RunId,
+    /// The addresses that workers list, if those are several.
+    #[serde(default)]
+    pub masters: Vec<String>,
     /// The master that says this has won its term, and hears a quorum of the workers.
     pub leads: bool,
     /// The membership of epochs not yet released.

@@ -51,6 +51,7 @@ pub fn run(args: Args) -> Result<()> {
         path.display()
     );
 
+    let status = if args.members.is_some() { status } else { args.run.latest_after(status) };
     ensure!(
         args.members.is_some() || status.term > 0 || status.epoch.is_some(),
         "this master has never led, so the job may have other members than it was started with; give the leader, or --members"

@@ -152,6 +152,7 @@ impl Master {
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;
+                self.record.note_masters(&voter.masters);
                 self.merge_votes(voter);
                 let applicant =
                     Applicant { name, incarnation, folder_secret, disk, knows_the_job, votes, heard_at: now };

@@ -8,6 +8,7 @@ use reshuffle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::callers::clipped;
 use crate::{Exit, Time};
 
 /// The record's file is rewritten whole at every release.
@@ -15,6 +16,7 @@ const KEPT_EPOCHS: usize = 2000;
 const KEPT_EVENTS: usize = 200;
 /// A blank standby cannot tell which run it will have to take over.
 const KEPT_RUNS: usize = 16;
+const KEPT_MASTERS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -36,6 +38,9 @@ pub struct Record {
     /// Before its first release, it was told that another master has had a later term, or has got further.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_heard_of_another: bool,
+    /// The addresses that the last worker with several has listed. Only commands go by them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub masters: Vec<String>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
@@ -62,7 +67,7 @@ impl Record {
     /// With no figures and no events.
     pub fn new(term: Term, state: JobState) -> Self {
         let (is_in_doubt, sealed_under, voided, confirmed_minority) = Default::default();
-        let (has_heard_of_another, link, corpus, epochs, events) = Default::default();
+        let (has_heard_of_another, masters, link, corpus, epochs, events) = Default::default();
         Self {
             term,
             state,
@@ -71,6 +76,7 @@ impl Record {
             voided,
             confirmed_minority,
             has_heard_of_another,
+            masters,
             link,
             corpus,
             epochs,
@@ -133,6 +139,14 @@ impl Record {
         (self.state.serial(), Roster { term: 0, sign_offs: 0, ..self.state.roster.clone() }.digest())
     }
 
+    /// Reaches stable storage with the next save.
+    pub(super) fn note_masters(&mut self, addresses: &[String]) {
+        if !addresses.is_empty() {
+            self.masters = addresses.iter().take(KEPT_MASTERS).cloned().map(clipped).collect();
+            self.masters.sort_unstable();
+        }
+    }
+
     pub(super) fn add_epoch(&mut self, figures: EpochFigures) {
         self.epochs.push(figures);
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
@@ -167,6 +181,8 @@ impl Record {
             term: self.term,
             launch: self.state.roster.launch.id,
             master_incarnation: None,
+            run: self.state.roster.run,
+            masters: self.masters.clone(),
             leads: false,
             members: self.state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),

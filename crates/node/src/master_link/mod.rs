@@ -158,7 +158,9 @@ impl MasterLink {
         let Identity { name, incarnation } = self.identity.clone();
         let is_blank = matches!(role, RoleInfo::Worker { .. }) && self.job.is_none();
         self.search.blank_worker = is_blank.then(|| name.clone());
-        let (term_seen, role, voter) = (self.term, role.into(), self.voter.clone().into());
+        let masters = if self.voter.knows_other_masters { self.addresses.clone() } else { Vec::new() };
+        let (term_seen, role, voter) =
+            (self.term, role.into(), Voter { masters, ..self.voter.clone() }.into());
         out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter });
         self.session =
             Some(Session { link, address, is_welcomed: false, roster: None, answered: Default::default() });
