@@ -424,3 +424,59 @@ def test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_
         wait_until(lambda: outcome() == "leads", "the new job begins")
     else:
         assert wait_until(outcome, "m1 leads or waits") == "waits"
+
+
+def index_again_after_a_file_was_added(cluster, corpus, tmp_path, *names):
+    """On the machines of these nodes, which have had the job's manifest in their cache."""
+    manifest = index(tmp_path)
+    for name in names:
+        set_flag(cluster, name, "--manifest", manifest)
+    add_a_file(corpus, tmp_path / "corpus")
+    index(tmp_path)
+
+
+@pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
+def test_a_job_goes_on_though_its_corpus_has_grown_and_was_indexed_again(up, corpus, tmp_path, name, wiped):
+    """With no etcd, a standby is as blank as a wiped master."""
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, name)
+    restart(cluster, name, wiped)
+    assert_whole(cluster.epoch(7), corpus)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_blank_standby_joins_a_job_in_etcd_though_its_corpus_was_indexed_again(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    cluster.epoch(0)
+    address = describe_second_master(cluster)
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, "m1")
+    cluster.restart("m1")
+    record = Path(flag(cluster, "m1", "--dir")) / "job.json"
+    wait_until(
+        lambda: cluster.exit_status("m1") or (record.exists() and b'"serial":1' in record.read_bytes()),
+        "m1 exits or has copied the record",
+    )
+    assert cluster.exit_status("m1") is None
+    cluster.kill("m0")
+    list_masters(cluster, address)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_indexed_again(
+    up, corpus, tmp_path
+):
+    cluster = up(3)
+    cluster.epoch(0)
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, "m0")
+    for name in ("m0", *cluster.workers):
+        cluster.restart(name)
+    await_refusal_of_w0(cluster)
+    with pytest.raises(TimeoutError):
+        cluster.connect("w0").epoch(1, 3)
+    assert status_of(cluster, "m0")["epoch"] is None

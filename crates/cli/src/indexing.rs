@@ -19,6 +19,15 @@ pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Re
     with_progress(|progress| reshuffle_corpus::index(location, manifest, options, progress))
 }
 
+/// Accepts what has changed, and keeps the manifest before for any job that still runs on it.
+pub fn index_again(
+    location: &Location,
+    path: &Path,
+    options: &IndexOptions,
+) -> Result<Manifest, CorpusError> {
+    reshuffle_corpus::setting_aside(path, || index(location, path, options))
+}
+
 /// Checks a manifest that the user has named. The corpus is read only if it was made under other rules.
 pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> {
     let manifest = Manifest::open(path)?;
@@ -57,9 +66,11 @@ pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, Corpu
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    if let Some(manifest) = take_back(path, digest) {
-        return Some(manifest);
-    }
+    take_back(path, digest).or_else(|| remake_from_the_corpus(corpus, path, digest))
+}
+
+/// As [`remake`], but takes none that was set aside.
+pub fn remake_from_the_corpus(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
     with_progress(|progress| {
         reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, digest, progress)
     })
@@ -69,7 +80,12 @@ pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Mani
 
 /// The job's manifest, if another job's has taken its place at `path`.
 pub fn take_back(path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    reshuffle_corpus::take_back(path, digest).inspect_err(|error| tracing::warn!("{error}")).ok()?
+    let manifest =
+        reshuffle_corpus::take_back(path, digest).inspect_err(|error| tracing::warn!("{error}")).ok()??;
+    tracing::warn!(
+        "the corpus has been indexed again, but this job goes on with the samples that it began with"
+    );
+    Some(manifest)
 }
 
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {

@@ -36,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options =
         IndexOptions { refresh: true, has_begun: false, selection: corpus.selection.clone(), staging };
-    let manifest = indexing::index(&corpus.location, &path, &options)?;
+    let manifest = indexing::index_again(&corpus.location, &path, &options)?;
     if !args.no_staging {
         indexing::stage(&corpus, &manifest)?;
     }

@@ -95,8 +95,10 @@ pub fn run(args: Args) -> Result<()> {
     let open_manifest = || {
         let at_hand =
             Manifest::open(&manifest_path).ok().filter(|it| is_recorded(it) || args.launch.is_some());
-        let at_hand = at_hand.or_else(|| indexing::take_back(&manifest_path, recorded.as_ref()?.corpus));
-        if let Some(manifest) = at_hand.filter(|_| vouches || args.launch.is_some()) {
+        let set_aside = || indexing::take_back(&manifest_path, recorded.as_ref()?.corpus);
+        if (vouches || args.launch.is_some())
+            && let Some(manifest) = at_hand.or_else(set_aside)
+        {
             return Ok(manifest);
         }
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
@@ -228,9 +230,9 @@ fn lead_when_elected(
     loop {
         let won = network.answer_callers_during(&mut standby, || candidate.win(|| guess.drop_objection()))?;
         if won.is_err()
-            && let Some(job) = candidate.other_job()
+            && let Some((job, has_a_leader)) = candidate.other_job()
         {
-            guess.give_way_to(&job);
+            guess.give_way_to(&job, has_a_leader);
         }
         let Leadership { lease, ledger, found } = won?;
         let exit = match Master::take_over(guess.config.clone(), found, Box::new(ledger), network.now()) {

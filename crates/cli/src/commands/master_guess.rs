@@ -35,8 +35,8 @@ impl Guess {
             self.drop_objection();
         }
         let began = Instant::now();
-        if let Some(job) = master.job_of_most_workers().filter(|_| began >= self.try_at) {
-            self.give_way_to(job);
+        if let Some((job, is_running)) = master.job_of_most_workers().filter(|_| began >= self.try_at) {
+            self.give_way_to(job, is_running);
             self.try_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
         }
     }
@@ -63,7 +63,8 @@ impl Guess {
     }
 
     /// Starts this master again for that job. Returns if its flags, its record or the corpus say otherwise.
-    pub fn give_way_to(&mut self, job: &JobSpec) {
+    /// Only one that is running gets a manifest back that was set aside: the corpus may have been indexed for the next.
+    pub fn give_way_to(&mut self, job: &JobSpec, is_running: bool) {
         let own = &self.config.spec;
         let fits = self.config.launch.is_none()
             && job.is_valid()
@@ -75,7 +76,8 @@ impl Guess {
         }
         let mut spec = JobSpec { scheme: job.scheme, ..own.clone() };
         if job.corpus != own.corpus {
-            let Some(manifest) = indexing::remake(&self.corpus, &self.manifest_path, job.corpus) else {
+            let remake = if is_running { indexing::remake } else { indexing::remake_from_the_corpus };
+            let Some(manifest) = remake(&self.corpus, &self.manifest_path, job.corpus) else {
                 return;
             };
             (spec.corpus, spec.sizes, spec.classes) =

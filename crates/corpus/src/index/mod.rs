@@ -78,7 +78,25 @@ pub fn remake(
     put_in_place(&draft, manifest_path).map(Some)
 }
 
-/// The manifest with this digest, if [`remake`] has set it aside. The corpus may no longer give it.
+/// Sets aside the manifest at this path if `replace` puts another there, since a job that runs may need it again.
+pub fn setting_aside(
+    manifest_path: &Path,
+    replace: impl FnOnce() -> Result<Manifest, CorpusError>,
+) -> Result<Manifest, CorpusError> {
+    refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
+    let Ok(digest) = Manifest::open(manifest_path).map(|old| old.digest()) else { return replace() };
+    let aside = set_aside_path(manifest_path, digest);
+    _ = fs::remove_file(&aside);
+    // Not every file system has links. If it takes no copy either, indexing says why.
+    _ = fs::hard_link(manifest_path, &aside).or_else(|_| fs::copy(manifest_path, &aside).map(drop));
+    let outcome = replace();
+    if Manifest::open(manifest_path).is_ok_and(|now| now.digest() == digest) {
+        _ = fs::remove_file(&aside);
+    }
+    outcome
+}
+
+/// The manifest with this digest, if it has been set aside. The corpus may no longer give it.
 pub fn take_back(manifest_path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
     let (path, failed) = (set_aside_path(manifest_path, digest), CorpusError::writing(manifest_path));
     if !path.exists() {

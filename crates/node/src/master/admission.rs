@@ -95,7 +95,7 @@ impl Master {
             return Some(Order::Refused(error.to_string()));
         }
         if let RoleInfo::Worker { remembered, seal, .. } = role {
-            self.note_job_of(name, remembered.as_ref().filter(|_| *term_seen > 0), *seal);
+            self.note_job_of(name, remembered.as_ref().filter(|_| *term_seen > 0), *seal, voter.is_caught_up);
         }
         let spec = &self.record.state.spec;
         match role {

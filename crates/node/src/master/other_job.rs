@@ -10,20 +10,34 @@ use super::Master;
 
 #[derive(Default)]
 pub(super) struct RememberedJobs {
-    /// Of workers that have had a master, as of their last hello.
-    by_member: BTreeMap<String, JobId>,
+    /// Of workers that have had a master, as of their last hello, and whether each has had a vote since it started.
+    by_member: BTreeMap<String, (JobId, bool)>,
     /// The last other job that most of its members remembered.
     other: Option<(JobSpec, Membership)>,
 }
 
 impl RememberedJobs {
     fn most_remember<'a>(&self, job: JobId, names: impl ExactSizeIterator<Item = &'a String>) -> bool {
-        names.len() < 2 * names.filter(|name| self.by_member.get(*name) == Some(&job)).count()
+        self.holds_for_most(names, |(theirs, _)| theirs == job)
+    }
+
+    fn holds_for_most<'a>(
+        &self,
+        names: impl ExactSizeIterator<Item = &'a String>,
+        test: impl Fn((JobId, bool)) -> bool,
+    ) -> bool {
+        names.len() < 2 * names.filter(|name| self.by_member.get(*name).is_some_and(|it| test(*it))).count()
     }
 }
 
 impl Master {
-    pub(super) fn note_job_of(&mut self, name: &str, state: Option<&JobState>, seal: Option<(Term, Seal)>) {
+    pub(super) fn note_job_of(
+        &mut self,
+        name: &str,
+        state: Option<&JobState>,
+        seal: Option<(Term, Seal)>,
+        is_in_use: bool,
+    ) {
         if !self.record.is_blank() && self.objection_to_founding.is_none() {
             return;
         }
@@ -35,7 +49,7 @@ impl Master {
         };
         let (job, members, jobs) = (state.spec.id(), &state.roster.members, &mut self.remembered_jobs);
         if members.names().iter().any(|member| member == name) {
-            jobs.by_member.insert(name.into(), job);
+            jobs.by_member.insert(name.into(), (job, is_in_use));
         }
         if job != self.job && jobs.most_remember(job, members.names().iter()) {
             jobs.other = Some((state.spec.clone(), members.clone()));
@@ -58,9 +72,11 @@ impl Master {
     }
 
     /// The job that most of the workers remember, if that is another, and its own has not begun.
-    pub fn job_of_most_workers(&self) -> Option<&JobSpec> {
+    /// With whether most have run throughout.
+    pub fn job_of_most_workers(&self) -> Option<(&JobSpec, bool)> {
         let (spec, members) = self.remembered_jobs.other.as_ref()?;
-        (self.record.is_blank() && self.remembered_jobs.most_remember(spec.id(), members.names().iter()))
-            .then_some(spec)
+        let (jobs, job, names) = (&self.remembered_jobs, spec.id(), members.names().iter());
+        (self.record.is_blank() && jobs.most_remember(job, names.clone()))
+            .then(|| (spec, jobs.holds_for_most(names, |it| it == (job, true))))
     }
 }

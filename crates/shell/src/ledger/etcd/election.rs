@@ -143,10 +143,12 @@ impl Candidate {
         }
     }
 
-    /// The job that has begun under this one's name, if that is another.
-    pub fn other_job(&mut self) -> Option<JobSpec> {
+    /// The job that has begun under this one's name, if that is another, and whether a master leads it.
+    pub fn other_job(&mut self) -> Option<(JobSpec, bool)> {
+        let has_a_leader = self.etcd.leader(ANSWER_WITHIN).ok()?.is_some();
         let record = self.etcd_record().ok()??;
-        (!record.is_blank() && record.check_job(&self.spec).is_err()).then_some(record.state.spec)
+        (!record.is_blank() && record.check_job(&self.spec).is_err())
+            .then_some((record.state.spec, has_a_leader))
     }
 
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch or out of reach.
