@@ -8,9 +8,12 @@ Left over by [an earlier fix](bug-records-of-other-runs.md). Case: `_leftover`, 
 
 **Fix.** Such a worker counts as one folder does, so it takes half of the voters (`may_be_left_over`). With fewer the job waits, and `status` says what to do for a new job and for the old.
 
-The twin is a live job that loses its master's record and more than half of its workers' disks at once. We first kept that going, at the price of this bug. But it takes three lost disks or more,
-where one forgotten process is enough for the wrong answer, and the same loss already took an operator if the other workers had restarted.
+The twin is a live job that loses its master's record and more than half of its workers' disks at once. It is promised to resume, and that rule alone failed
+`test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody[lost]`. But its trainers differ: they ask for the job's epoch or the next, where a new job's ask for epoch 0 or wait to be told.
+So while one worker of the run still runs, a blank worker whose trainer asks for either counts too (`let_trainers_vouch`). Epoch 0 counts only if the members are those of a new job, which then gets just what it would have.
 
-**Cost.** `keep --force` after that loss. With no etcd, a standby that has never led has no record either. Trainers that have their slices read on.
+A trainer on the worker that was left running gets that one's `Job.epoch` and slice, as it must while a master is away.
 
-**Test.** `a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running` in `crates/node/tests/quorums.rs`.
+**Cost.** `keep --force` after that loss, if the trainers ask for another epoch, or wait to be told which. With no etcd, a standby that has never led has no record either. One more optional field in a blank worker's report.
+
+**Tests.** `a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running` and the one before it, in `crates/node/tests/quorums.rs`.

@@ -476,7 +476,7 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
     index_again_after_a_file_was_added(cluster, corpus, tmp_path, "m0")
     for name in ("m0", *cluster.workers):
         cluster.restart(name)
-    await_refusal_of_w0(cluster)
+    wait_until(lambda: "w0 belongs to another job" in cluster.log.read_text(), "w0 is turned away")
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 3)
     assert status_of(cluster, "m0")["epoch"] is None

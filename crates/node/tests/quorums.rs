@@ -1382,7 +1382,26 @@ fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
     }
 }
 
-/// A job that has lost its record and most of its disks under running trainers looks the same, and takes the command.
+#[test]
+fn a_job_with_one_running_worker_goes_on_once_the_trainers_of_the_wiped_ones_ask_for_its_epoch_or_the_next() {
+    for (is_running, asked, leads) in [(true, 5, true), (true, 6, true), (true, 0, false), (false, 5, false)]
+    {
+        let (mut stage, mut state) = (Stage::new(3, Default::default()), record().state);
+        state.release.as_mut().unwrap().epoch = 5;
+        let voter = if is_running { caught_up_in(RUN, 1) } else { Voter::default() };
+        stage.greet_as(W0, "w0", remembering(Some(state), None), voter);
+        for (link, name) in [(W1, "w1"), (W2, "w2")] {
+            stage.greet(link, name, WORKER);
+            stage.say(
+                link,
+                &ToMaster::Worker(WorkerReport { awaited_epoch: Some(asked), ..Default::default() }),
+            );
+        }
+        (0..2).for_each(|_| stage.answer_polls(&[W0, W1, W2]));
+        assert_eq!(stage.status().leads, leads, "{is_running}, {asked}");
+    }
+}
+
 #[test]
 fn a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running() {
     let mut stage = Stage::new(3, Default::default());

@@ -337,7 +337,7 @@ impl Launch {
             }
             manifest
         } else if self.args.new_job {
-            indexing::index(
+            indexing::index_again(
                 &corpus.location,
                 &path,
                 &IndexOptions { refresh: true, ..corpus.index_options() },

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::{JobState, Order, Progress, Seal, Term},
     election::Voter,
@@ -178,6 +179,26 @@ impl Master {
         bringers.count() * 2 < self.electorate.required().len()
             && !self.takes_doubtful_copies
             && self.objection_to_founding().is_none()
+    }
+
+    /// While one worker of the copy's run still runs, trainers that ask for its epoch or the next speak for a worker
+    /// that has lost its disk. A new job's ask for epoch 0, so that counts only if it would have these members too.
+    pub(super) fn let_trainers_vouch(&mut self) {
+        let state = &self.record.state;
+        let Some(release) = state.release.as_ref().filter(|_| self.record.term == 0) else { return };
+        if !self.workers.values().any(|slot| slot.votes.is_caught_up()) {
+            return;
+        }
+        let is_like_a_new_job = self.has_only_given_members(state);
+        let goes_on = |epoch: Epoch| {
+            epoch.checked_sub(release.epoch).is_some_and(|ahead| ahead <= 1)
+                && (epoch > 0 || is_like_a_new_job)
+        };
+        for slot in self.workers.values_mut() {
+            if slot.report.as_ref().and_then(|report| report.awaited_epoch).is_some_and(goes_on) {
+                slot.votes.brought_run = state.run();
+            }
+        }
     }
 
     /// At an operator's word.
