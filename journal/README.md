@@ -130,6 +130,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A loop that passed over a bad batch lost the rest of its epoch](bug-a-bad-batch-ended-the-epoch.md)
 - [A worker that was paused for a minute ended its trainers](bug-a-paused-worker-ended-the-trainer.md)
 - [A peek on one rank of a split model hung the job](bug-a-peek-on-one-rank-of-a-replica.md)
+- [A split model's training was served as a peek](bug-training-was-served-as-a-peek.md)
 - [A dataset that mixed samples was refused a state](bug-mixing-was-taken-for-shuffling.md)
 - [The validation split hid a data module's other validation data](bug-the-split-hid-other-validation-data.md)
 - [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)

@@ -13,7 +13,6 @@ A tester of this fix found that a `collate_fn` which packs carried samples from 
 
 **Cost.** For a split model under those two: one more start of the DataLoader in each epoch, and three batches in each rank's memory. With no loader processes, a random `collate_fn` may give the ranks different peeks.
 
-**Still open.** Samples that cannot be pickled are collated twice, as before.
-And a pass that the trainer reads through a wrapper is served as a peek, so the ranks train on those different batches. That came with the fix for packing, and a tester of it found it (`split_model_random_collate`). No fix has been tried.
+That fix [took some of training's reads for peeks](bug-training-was-served-as-a-peek.md).
 
 **Tests.** `test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model` and `test_a_split_models_collate_fn_gets_each_sample_once` in `test_epoch_loader.py`.

@@ -21,8 +21,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
 | `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
 | `test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs` | Lightning goes by [its total of batches](bug-lightning-lost-waiting-gradients.md), which has them twice. |
-| `test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled` | Only a collated batch can then be [sent to the ranks that may peek](bug-a-peek-on-one-rank-of-a-replica.md). |
-| `test_a_split_models_ranks_get_the_same_random_batches_through_a_wrapper` | The wrapper's pass [is taken for a peek](bug-a-peek-on-one-rank-of-a-replica.md), whose batches each rank collates. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
 | `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |

@@ -411,7 +411,7 @@ def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
     run_group(tmp_path, peek_in_a_split_model, [cluster.socket(name) for name in cluster.workers])
 
 
-def pack_in_a_split_model(folder, can_be_pickled, rank, socket):
+def pack_in_a_split_model(folder, can_be_pickled, batch_size, rank, socket):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -438,12 +438,13 @@ def pack_in_a_split_model(folder, can_be_pickled, rank, socket):
     dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
     with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
         module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
-        trainer.fit(module, DataModule(DataLoader(dataset, 40, collate_fn=pack)))
+        trainer.fit(module, DataModule(DataLoader(dataset, batch_size, collate_fn=pack)))
     (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
 
 
-def expect_each_packed_once(up, folder, *, can_be_pickled):
-    run_group(folder, partial(pack_in_a_split_model, folder, can_be_pickled), [up(1).socket("w0")] * 2)
+def expect_each_packed_once(up, folder, *, can_be_pickled, batch_size=40):
+    pack = partial(pack_in_a_split_model, folder, can_be_pickled, batch_size)
+    run_group(folder, pack, [up(1).socket("w0")] * 2)
     first, second = (json.loads((folder / f"{rank}.json").read_text()) for rank in range(2))
     assert first == second
     assert len(first) == len(set(first)) == 99
@@ -453,11 +454,12 @@ def test_a_split_models_collate_fn_gets_each_sample_once(up, tmp_path):
     expect_each_packed_once(up, tmp_path, can_be_pickled=True)
 
 
-def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(up, tmp_path):
-    expect_each_packed_once(up, tmp_path, can_be_pickled=False)
+@pytest.mark.parametrize("batch_size", [8, 40])
+def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(up, tmp_path, batch_size):
+    expect_each_packed_once(up, tmp_path, can_be_pickled=False, batch_size=batch_size)
 
 
-def mask_in_a_split_model(folder, rank, socket):
+def mask_in_a_split_model(folder, wrap, rank, socket):
     import lightning
 
     from reshuffle.lightning import DataModule
@@ -470,12 +472,16 @@ def mask_in_a_split_model(folder, rank, socket):
         def training_step(self, batch):
             return self.model(**batch)
 
+        def on_train_epoch_start(self):
+            if rank:
+                next(iter(self.trainer.train_dataloader))
+
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters())
 
     class Data(DataModule):
         def train_dataloader(self):
-            return Wrapper(super().train_dataloader())
+            return wrap(super().train_dataloader())
 
     def mask(items):
         return {"x": torch.randint(100, (len(items),), generator=generator)}
@@ -488,7 +494,37 @@ def mask_in_a_split_model(folder, rank, socket):
 
 
 def test_a_split_models_ranks_get_the_same_random_batches_through_a_wrapper(up, tmp_path):
-    run_group(tmp_path, partial(mask_in_a_split_model, tmp_path), [up(1).socket("w0")] * 2)
+    run_group(tmp_path, partial(mask_in_a_split_model, tmp_path, Wrapper), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
+def test_a_split_models_ranks_get_the_same_random_batches_through_a_thread(up, tmp_path):
+    run_group(tmp_path, partial(mask_in_a_split_model, tmp_path, OnAThread), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
+def mask_under_a_trainer_that_fetches_itself(folder, rank, socket):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Fetching(Trainer):
+        def get_batch_samples(self, batches, count, _device):
+            return list(islice(batches, count)), None
+
+    def mask(items):
+        return {"x": torch.randint(100, (len(items),), generator=generator)}
+
+    generator = torch.Generator().manual_seed(rank)
+    dataset, model = Dataset(socket, tail="pad", transform=lambda *_: {"x": 0}), Model()
+    arguments = TrainingArguments(folder, use_cpu=True, save_strategy="no", num_train_epochs=1)
+    with patch("reshuffle.transformers.data_parallel_rank", return_value=0):
+        Fetching(model, arguments, train_dataset=dataset, data_collator=mask).train()
+    (folder / f"{rank}.json").write_text(json.dumps(model.trained_on))
+
+
+def test_a_split_models_ranks_get_the_same_random_batches_if_a_subclass_fetches_them(up, tmp_path):
+    run_group(tmp_path, partial(mask_under_a_trainer_that_fetches_itself, tmp_path), [up(1).socket("w0")] * 2)
     assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
 
 
@@ -722,6 +758,11 @@ class Wrapper:
 
     def __iter__(self):
         yield from self.loader
+
+
+class OnAThread(Wrapper):
+    def __iter__(self):
+        return fetch_on_a_thread(self.loader, 1)
 
 
 @pytest.mark.filterwarnings("ignore")

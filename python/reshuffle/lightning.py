@@ -1,5 +1,6 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
+import threading
 from collections.abc import Generator, Mapping
 from contextlib import ExitStack
 from dataclasses import asdict, fields
@@ -13,7 +14,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
-from reshuffle.torch._loader import modules_at_work
+from reshuffle.torch._loader import calls_on, modules_at_work
 from reshuffle.torch._readers import Position
 from reshuffle.torch._steps import count_steps, step_watch
 
@@ -241,7 +242,8 @@ class _TrainerLoader(EpochLoader):
         self.trainer = trainer
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
-        self._follow("lightning", self._global_step)
+        self._thread = threading.get_ident()
+        self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
 
@@ -276,6 +278,16 @@ class _TrainerLoader(EpochLoader):
         if steps is None or all(isinstance(it, _MockOptimizer) for it in trainer.optimizers):
             return int(trainer.fit_loop.epoch_loop.batch_progress.state_dict()["total"]["processed"])
         return trainer.global_step + steps
+
+    def _is_read_by_the_loop(self) -> bool:
+        """Also through a wrapper, on whose thread the Trainer's waits for the first batch."""
+        calls = calls_on(self._thread)
+        if any(module == "lightning.pytorch.loops.fetchers" for module, _ in calls):
+            return True
+        is_in_a_hook = any(
+            module == "lightning.pytorch.trainer.call" and "hook" in it for module, it in calls
+        )
+        return ("lightning.pytorch.loops.fit_loop", "advance") in calls and not is_in_a_hook
 
     def _epochs_done(self) -> int:
         return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
@@ -322,7 +334,7 @@ class _TrainerLoader(EpochLoader):
         if waiting:
             self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
-        self.has_trained = True
+        self.has_trained, self._thread = True, threading.get_ident()
         if waiting:
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:

@@ -21,6 +21,7 @@ from transformers.trainer_callback import ExportableState, TrainerCallback, Trai
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
+from reshuffle.torch._loader import is_called_from, is_read_by
 
 __all__ = ["Trainer", "last_checkpoint"]
 
@@ -64,6 +65,11 @@ def _has_the_default_causal_loss(model: Any) -> bool:
     model = model.get_base_model() if hasattr(model, "get_base_model") else model
     is_causal = type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
     return is_causal and getattr(model, "loss_type", None) is None
+
+
+def _is_read_by_the_loop() -> bool:
+    """Also where a subclass fetches a step's batches itself."""
+    return is_read_by("transformers.") or is_called_from("get_batch_samples")
 
 
 class _Start(NamedTuple):
@@ -264,7 +270,7 @@ class Trainer(transformers.Trainer):
         self._start = _Start(0, 0)
         if isinstance(dataloader, EpochLoader):
             self._training_loader = dataloader
-            dataloader._follow("transformers", lambda: self.state.global_step)
+            dataloader._follow(lambda: self.state.global_step, _is_read_by_the_loop)
             dataloader.set_epoch(0)
         if self._resumed is None:
             return values

@@ -7,7 +7,6 @@ import weakref
 from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import asdict, dataclass
-from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -20,7 +19,7 @@ from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer, is_read_by
+from reshuffle.torch._loader import Consumer, current_consumer
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
@@ -60,9 +59,9 @@ class EpochLoader:
         # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
         self._awaits_loop = False  # from a resume until a loop starts at `next_epoch`
-        # The package of the trainer that leads, and for a replica the first batches from a position, pickled.
-        self._leader = ""
-        self._for_peeks: tuple[Position | None, list[bytes]] = None, []
+        # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
+        self._is_read_for_training: Callable[[], bool] | None = None
+        self._first: _FirstBatches | None = None
 
     @property
     def next_epoch(self) -> int:
@@ -197,16 +196,16 @@ class EpochLoader:
         """A copy has the position, and none of the iterators."""
         self._catch_up()
         self._move_past_finished()
-        fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None}
+        fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None, "_first": None}
         return self.__dict__ | fresh | {"_settled": self._position()}
 
-    def _follow(self, package: str, count_own_steps: Callable[[], int]) -> None:
+    def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
-        self._readers, self._leader = Readers(count_own_steps), package
+        self._readers, self._is_read_for_training = Readers(count_own_steps), is_read_for_training
 
     @property
     def _is_led(self) -> bool:
-        return bool(self._leader)
+        return self._is_read_for_training is not None
 
     def _accumulating(self) -> int:
         """How many of the latest batches are known to be waiting for a step."""
@@ -314,28 +313,36 @@ class EpochLoader:
 
     def _provide_for_peeks(self, current: Pass) -> None:
         """Gives a replica's ranks the first batches beforehand, since a trainer's hook may peek on one."""
-        if self._replica and self._is_led and current.turns:
-            start = current.position_after(0)
-            if self._for_peeks[0] != start:
-                loader = _apart(self._loader)
-                if not loader.num_workers:
-                    loader.collate_fn = partial(_put_off, loader.collate_fn)
-                first = self._replica.broadcast(loader, current.turns[:PEEK_BATCHES])
-                self._for_peeks = start, [pickle.dumps(it) for it in first]
+        if not (self._replica and self._is_led and current.turns) or self._first_of(current):
+            return
+        loader, rest = _apart(self._loader), None
+        if not loader.num_workers:
+            loader.collate_fn = _put_off
+        first = list(self._replica.broadcast(loader, current.turns[:PEEK_BATCHES]))
+        if any(isinstance(it, _Uncollated) and it.samples is None for it in first):
+            # Only batches can be sent. Training goes on from these, so that no sample is collated twice.
+            first = list(islice(rest := self._read(current), PEEK_BATCHES))
+        pickled = [pickle.dumps(it) for it in first]
+        self._first = _FirstBatches(current.position_after(0), pickled, rest, current.generation)
+
+    def _first_of(self, current: Pass) -> "_FirstBatches | None":
+        return self._first if self._first and self._first.start == current.position_after(0) else None
 
     def _batches(self, current: Pass) -> Iterator[Any]:
-        start, first = self._for_peeks
-        if is_read_by(f"{self._leader}."):
+        if is_training := self._replica and self._is_read_for_training and self._is_read_for_training():
             self._provide_for_peeks(current)
-        elif start == current.position_after(0):
+        if (first := self._first_of(current)) and (first.rest or not is_training):
             return self._look(current, first)
         return self._read(current)
 
-    def _look(self, current: Pass, first: list[bytes]) -> Iterator[Any]:
+    def _look(self, current: Pass, first: "_FirstBatches") -> Iterator[Any]:
         """Needs no other rank for as long as it is a peek."""
-        for it in map(pickle.loads, first):
+        for it in map(pickle.loads, first.batches):
             yield self._loader.collate_fn(pickle.loads(it.samples)) if isinstance(it, _Uncollated) else it
-        yield from islice(self._read(current), len(first), None)
+        rest, first.rest = first.rest, None
+        if rest is None or first.generation != current.generation:
+            rest = islice(self._read(current), len(first.batches), None)
+        yield from rest
 
     def _read(self, current: Pass) -> Iterator[Any]:
         loader = self._loader
@@ -367,15 +374,27 @@ class EpochLoader:
 
 
 @dataclass
+class _FirstBatches:
+    """What each rank of a replica keeps for peeks."""
+
+    start: Position
+    batches: list[bytes]
+    rest: Iterator[Any] | None
+    """Goes on after them, if the readers' own `collate_fn` has had their samples."""
+    generation: int
+
+
+@dataclass
 class _Uncollated:
-    samples: bytes
+    samples: Any
+    """Pickled, or None if they cannot be."""
 
 
-def _put_off(collate: Callable[[Any], Any], samples: Any) -> Any:
+def _put_off(samples: Any) -> _Uncollated:
     """Leaves collating to a peek that may never come, since a packer would carry samples on into training."""
     with suppress(Exception):
         return _Uncollated(pickle.dumps(samples))
-    return collate(samples)
+    return _Uncollated(None)
 
 
 def _apart(loader: DataLoader[Any]) -> DataLoader[Any]:

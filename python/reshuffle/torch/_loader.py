@@ -17,6 +17,7 @@ import threading
 import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from contextlib import contextmanager
 from dataclasses import dataclass
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -205,6 +206,13 @@ def modules_at_work() -> set[str]:
     return set(map(_module, _stack()))
 
 
+def calls_on(thread: int) -> set[tuple[str, str]]:
+    """The module and the name of each function that a thread is in."""
+    with _collector_paused():
+        top = sys._current_frames().get(thread)
+        return {(_module(it), it.f_code.co_name) for it in _stack(top)} if top else set()
+
+
 def current_place() -> int:
     """The same number whenever the program is at the same instruction, by way of the same calls."""
     return hash(tuple((it.f_code, it.f_lineno) for it in callers()))
@@ -381,15 +389,18 @@ os.register_at_fork(
 
 
 def _fetches_on_all_threads() -> list[Fetch]:
-    """Pauses the garbage collector meanwhile.
+    with _collector_paused():
+        return [fetch for top in sys._current_frames().values() for fetch in _fetches(_stack(top))]
 
-    Before Python 3.12 it can start inside `f_back` and let the other thread run, which frees the frame.
-    """
+
+@contextmanager
+def _collector_paused() -> Iterator[None]:
+    """Before Python 3.12 it can start inside `f_back` and let another thread run, which frees the frame."""
     with _COLLECTOR_LOCK:
         was_enabled = gc.isenabled()
         gc.disable()
         try:
-            return [fetch for top in sys._current_frames().values() for fetch in _fetches(_stack(top))]
+            yield
         finally:
             if was_enabled:
                 gc.enable()
