@@ -85,7 +85,8 @@ had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`. [Tha
 and D113 held again. D45 was not tried again. At 54112db neither pair mixed, in one try each.
 
 **The report at 54112db** (seed 940004, `remove_half`) was of **release_is_kept**: trainers had had epoch 86, and the leader was said to be at 85. That status was 0.22 s old, and the release had come in between.
-The same leader, in the same term, said 86 next, and never went back. The check compares its last status with what trainers have got since, so it can report this again.
+The same leader, in the same term, said 86 next, and never went back. The check compared its last status with what trainers had got since. Now it holds a status
+to what they had got when it was asked for. Two doctored records differ only in that time, and the old checker called both a breach.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.

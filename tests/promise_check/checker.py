@@ -303,8 +303,9 @@ class Checker(Record):
                         f"and {status['master']} now says {what}",
                     )
         for realign in self.of["realign"]:
-            last = [got for got in self.leases.values() if got["t"] < realign["t"]][-6:]
-            if not any(
+            # A status answers for what trainers had got when it was asked for, and for nothing later.
+            last = [got for got in self.leases.values() if got["t"] < realign["asked_at"]][-6:]
+            if last and not any(
                 got["epoch"] in [realign["epoch"], *realign["epochs"]]
                 for got in last
                 if got["t"] >= max(self.seen[release(got)] for got in last)

@@ -520,6 +520,7 @@ class Job:
     def watch(self, master):
         """Records one master's status, or else nodes that exit and the size of the workers' files."""
         while not self.is_over and not time.sleep(0.4):
+            asked_at = time.monotonic()
             if (
                 master
                 and (answer := self.command("status", self.addresses([master]), "--json", timeout=2))[0] == 0
@@ -527,7 +528,7 @@ class Job:
                 full = json.loads(answer[1])
                 status = {
                     key: full[key] for key in ["epoch", "checkpoint", "term", "leads", "members", "next"]
-                } | {"t": time.monotonic()}
+                } | {"asked_at": asked_at, "t": time.monotonic()}
                 self.statuses[master] = status | {"full": full}
                 self.note(
                     "status",

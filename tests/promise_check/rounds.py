@@ -730,6 +730,7 @@ def expect(job, rule, bound, follows_advice=False):
         elif time.monotonic() > asked + 2.5:
             job.note(
                 "realign",
+                asked_at=status["asked_at"],
                 epoch=status["epoch"],
                 epochs=[e["epoch"] for e in status["full"]["epochs"][-12:]],
                 waiting=asks,

@@ -143,7 +143,10 @@ def main():
             + trained(50, 2, {"w0": KEYS[:4], "w1": KEYS[4:]}, asks=False),
         ),
         ("release_is_kept", [*sound(), event("status", 40, master="m1", releases=[[2, 7, 2]], next=None)]),
-        ("release_is_kept", [*sound(), event("realign", 40, epoch=0, epochs=[0])]),
+        ("release_is_kept", [*sound(), event("realign", 40, asked_at=39, epoch=0, epochs=[0])]),
+        # Trainers got epoch 1 at 21: just before the status was asked for, or just after.
+        ("release_is_kept", [*sound(), event("realign", 22, asked_at=21.1, epoch=0, epochs=[0])]),
+        (None, [*sound(), event("realign", 22, asked_at=20.9, epoch=0, epochs=[0])]),
         ("change_is_kept", [*sound(), removal, *trained(40, 2, halves)]),
         ("fair_eviction", sound() + trained(40, 2, {"w0": KEYS})),
         ("fair_eviction", [*sound(), error(41, "ask", "Removed")]),
