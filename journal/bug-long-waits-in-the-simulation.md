@@ -47,3 +47,15 @@ It now covers both, at the 100 bytes a sample that the cap is chosen by. In retu
 
 In seed 8081006229 a worker was said to revoke a lease too soon. The members had changed, and all its ranks had asked for the same epoch again, which is to ask for another slice. The judge knew that, and looked away for as long as the members differed.
 When they changed back, it demanded the old lease again. It now demands a lease at all times until every rank has asked, and not afterwards.
+
+## A deadline that the link could not meet
+
+Seed 1583016438, found by a sweep, was called stuck and was only slow: its epoch comes after 174 s, and the deadline was 120. Each of 64 workers keeps the whole corpus, of 19 kB. The cap of 204 kbit/s was chosen for one pass.
+But most datagrams are lost, for good and not as a passing fault, and the job has `--repair resend`, so each goes again to every worker that lost it. The link was full nearly all the time.
+There were 8,499 requests, and no worker asked for a block twice. At 245 bytes an answer that is 82 s of the whole cap, and the acknowledgements of the requests and the announcements take over 40 s more.
+
+A mend in the sender was tried first: no short datagram beside a short repair. It left 162 s, and was dropped.
+
+The deadline stays. A job with lasting loss may pass it only while frames that were sent again have taken a third of the cap since the epoch began. A frame counts once for each worker, and all of them for no more than one corpus a worker.
+So a job whose link has room is held to 120 s as before, and neither a standstill nor a loop of requests earns time. With a sender that never answers for one block, the seed still fails.
+The test is `a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck`, in `crates/sim/tests/seeds.rs`.

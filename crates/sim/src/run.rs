@@ -23,6 +23,10 @@ use crate::{
 const EPOCHS_TO_FINISH: u64 = 2;
 const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
 
+/// Beyond that time, lost datagrams that are sent again must have taken one part in so many of the cap all along.
+/// Senders leave up to half of it to requests, announcements and pings.
+const CAP_PER_RESENT_BYTE: u64 = 3;
+
 /// What a master's crash may cause to be sent twice, however many senders and relays there are.
 const RESENT_BYTES_A_CRASH: u64 = 96 << 10;
 
@@ -186,14 +190,17 @@ impl World {
         for _ in 0..EPOCHS_TO_FINISH {
             let (before, began) = (self.releases(), self.now);
             let sent = (self.judge.link.payload_bytes, self.judge.link.blocks);
+            let resent_bytes = self.judge.link.resent_bytes;
             let is_whole = |world: &Self| world.releases() > before || !world.launcher.borrow().is_filling;
-            let is_whole = self.run_until(began + deadline, is_whole)?;
+            let is_whole = self.run_until(began + deadline, is_whole)?
+                || self.run_while_resends_fill_the_link(began, resent_bytes, is_whole)?;
             ensure!(is_whole, "stuck: all faults have ended, but the slices of an early start are not whole");
             // Two streams lie between an early release and a normal one. Where a pass is long, the first is allowed one.
             let filling = (self.now - began).min(self.scenario.long_pass.unwrap_or_default());
-            let is_released = self
-                .run_until(began + filling + deadline, |world| world.releases() > before)?
-                || self.run_while_repeats_cross(sent, |world| world.releases() > before)?;
+            let is_released = |world: &Self| world.releases() > before;
+            let is_released = self.run_until(began + filling + deadline, is_released)?
+                || self.run_while_repeats_cross(sent, is_released)?
+                || self.run_while_resends_fill_the_link(began, resent_bytes, is_released)?;
             ensure!(is_released, "stuck: all faults have ended, but no epoch is released");
         }
         let before = self.releases();
@@ -226,6 +233,29 @@ impl World {
             let bytes = (link.payload_bytes - sent.0).min(repeats * state.spec.sizes.largest())
                 + (link.blocks - sent.1).min(repeats) * OVERHEAD_BYTES;
             let deadline = began + Duration::from_secs(2 * 8 * bytes / cap);
+            if self.now >= deadline || self.run_until(deadline, &done)? {
+                return Ok(done(self));
+            }
+        }
+    }
+
+    /// The cap is chosen for one pass, but loss outlasts the faults, and a lost datagram may go again to each of many
+    /// workers. This adds nothing to a deadline. It is another one, from the same start `began`, and is the later only
+    /// where the link was full of such copies. Each counts once, up to one corpus a worker, so a loop earns no time.
+    fn run_while_resends_fill_the_link(
+        &mut self,
+        began: Time,
+        resent_bytes: u64,
+        done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, String> {
+        let Scenario { link, fabric, spec, workers, .. } = &self.scenario;
+        let loses = link.loss.rate > 0.0 || fabric.loses_runs.is_some();
+        let Some(cap) = link.bits_per_second.filter(|_| loses) else { return Ok(false) };
+        let pass_bytes = spec.sizes.bytes() + 2 * OVERHEAD_BYTES * u64::from(spec.sizes.samples());
+        let most_bytes = workers.len() as u64 * pass_bytes;
+        loop {
+            let bytes = (self.judge.link.resent_bytes - resent_bytes).min(most_bytes);
+            let deadline = began + Duration::from_secs(CAP_PER_RESENT_BYTE * 8 * bytes / cap);
             if self.now >= deadline || self.run_until(deadline, &done)? {
                 return Ok(done(self));
             }

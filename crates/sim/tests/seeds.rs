@@ -166,6 +166,11 @@ fn announcements_to_many_workers_leave_room_on_a_slow_link() {
 }
 
 #[test]
+fn a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck() {
+    assert_eq!(run(1_583_016_438).err(), None);
+}
+
+#[test]
 fn a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed() {
     assert_eq!(run(757_150_298).err(), None);
 }

@@ -1,14 +1,14 @@
 //! The bytes that go towards the workers, counted apart from the relays' own tallies.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::Time;
 use reshuffle_wire::{
     block::Header,
     control::Release,
-    frame::{Frame, frames},
+    frame::{BlockId, Frame, frames},
     message::{self, LENGTH_BYTES},
-    multicast::datagram_wire_bytes,
+    multicast::{CONNECTION_MTU, connection_wire_bytes, datagram_wire_bytes},
     pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::Assembler,
@@ -37,6 +37,9 @@ pub struct LinkWatch {
     pub payload_bytes: u64,
     /// How many blocks have carried those.
     pub blocks: u64,
+    /// What lost datagrams took on the wire as they were sent again over a connection, once for each worker.
+    pub resent_bytes: u64,
+    resent: BTreeSet<(Host, BlockId, u16)>,
     /// Makes blocks of the frames that senders send straight to workers.
     assembler: Assembler,
     /// Absent if faults may let two masters hand it out.
@@ -59,6 +62,8 @@ impl LinkWatch {
             payload_by_release,
             payload_bytes,
             blocks: 0,
+            resent_bytes: 0,
+            resent: BTreeSet::new(),
             assembler,
             cap_bits_per_second,
             free_at,
@@ -74,9 +79,16 @@ impl LinkWatch {
             }
             (Host::Sender(_), Host::Worker(_)) => {
                 if let Ok((FromRelay::Frames, tail)) = message::decode_head(body) {
-                    // The others are repairs.
-                    for fetched in frames(tail).flatten().filter(|frame| !frame.sharding.is_for_datagrams()) {
-                        self.count_payload(fetched);
+                    let mut resent_bytes = 0;
+                    for frame in frames(tail).flatten() {
+                        if !frame.sharding.is_for_datagrams() {
+                            self.count_payload(frame);
+                        } else if self.resent.insert((from.peer, frame.block, frame.shard)) {
+                            resent_bytes += frame.bytes.len();
+                        }
+                    }
+                    if resent_bytes > 0 {
+                        self.resent_bytes += connection_wire_bytes(resent_bytes, CONNECTION_MTU);
                     }
                     self.hold_to_the_cap(now, body.len() as u64)?;
                 }
