@@ -1,6 +1,8 @@
 """reshuffle.torch against real workers and real DataLoaders."""
 
+import atexit
 import copy
+import gc
 import itertools
 import os
 import signal
@@ -8,6 +10,7 @@ import tracemalloc
 import warnings
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -275,11 +278,52 @@ def run_group(tmp_path, check, sockets):
 
 
 def join_group(rank, rendezvous, check, sockets):
+    # Its default arguments would keep the group alive, and PyTorch imports it with the first optimizer.
+    import torch.distributed.nn  # noqa: F401
+
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=len(sockets))
     check(rank, sockets[rank])
     dist.barrier()
+    gc.collect()
     dist.destroy_process_group()
-    os._exit(0)  # a group that is still referred to keeps Gloo's threads, which may abort a normal exit
+    wait_until(lambda: not gloo_threads(), "Gloo's threads have ended, since they may abort the exit")
+
+
+def gloo_threads():
+    names = []
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):
+            names.append((thread / "comm").read_text())
+    return [name for name in names if name.startswith("pt_gloo")]
+
+
+def keep_a_split_models_loader(rank, socket):
+    global loader
+    loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", timeout=PATIENCE_S), BATCH), dp_rank=0)
+    assert len(set(keys_of(loader))) == 101
+
+
+def test_a_split_models_loader_keeps_no_threads_once_the_process_group_is_destroyed(up, tmp_path):
+    cluster = up(2)
+    run_group(tmp_path, keep_a_split_models_loader, [cluster.socket(name) for name in cluster.workers])
+
+
+def exit_with_the_group_alive(rank, rendezvous, socket):
+    @atexit.register  # first, so that it runs after the package's
+    def judge():
+        with suppress(AssertionError):
+            wait_until(lambda: gloo_threads() == threads, "only the default group has threads")
+        os._exit(gloo_threads() != threads)
+
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
+    threads = wait_until(lambda: len(found := gloo_threads()) == 2 and found, "Gloo's threads have names")
+    keep_a_split_models_loader(rank, socket)
+    dist.barrier()
+
+
+def test_a_split_models_loader_ends_its_threads_before_the_interpreter_ends(up, tmp_path):
+    arguments = (f"file://{tmp_path}/rendezvous", up(1).socket("w0"))
+    torch.multiprocessing.spawn(exit_with_the_group_alive, arguments, nprocs=2)
 
 
 def expect_equal_steps(rank, socket):

@@ -1252,8 +1252,9 @@ def train_sharded(_rank, socket):
     from torch.distributed.fsdp import fully_shard
 
     dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.ones(4))
+    mesh = init_device_mesh("cpu", (2,))
     for is_by_hand in False, True:
-        model = fully_shard(torch.nn.Linear(4, 4), mesh=init_device_mesh("cpu", (2,)))
+        model = fully_shard(torch.nn.Linear(4, 4), mesh=mesh)
         loader, optimizer = EpochLoader(DataLoader(dataset, 4)), torch.optim.SGD(model.parameters())
         for number, batch in enumerate(islice(fetch_ahead(loader, 1), 5)):
             get_state_dict(model, optimizer)  # which takes an empty step
@@ -1267,6 +1268,8 @@ def train_sharded(_rank, socket):
             optimizer.zero_grad()
             assert samples_before(loader) == 4 * number + 4
         torch.distributed.barrier()
+    # DTensor's caches keep the mesh, and through it the group's threads.
+    getattr(mesh, "_pg_registry", {}).clear()
 
 
 def test_a_position_follows_sharded_weights(up, tmp_path):

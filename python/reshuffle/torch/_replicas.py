@@ -1,7 +1,11 @@
 """Ranks that hold one copy of the model between them, and so must train on the same batches."""
 
+import atexit
+import os
+import weakref
 from collections import Counter
 from collections.abc import Generator, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -25,7 +29,8 @@ class Replica:
     """The global ranks that read, in the order of their turns."""
     layout: list[list[str]]
     """Every replica's workers, in the order of their turns."""
-    group: "dist.ProcessGroup"
+    group: "weakref.ref[dist.ProcessGroup]"
+    """PyTorch holds it until it is destroyed. Its threads last as long as any other reference."""
 
     @classmethod
     def gather(cls, worker: str, dp_rank: int) -> "Replica | None":
@@ -50,13 +55,14 @@ class Replica:
         # Gloo, whatever trains the model: batches are still in the host's memory.
         group, _ = dist.new_subgroups_by_enumeration(list(members.values()), backend="gloo")
         assert isinstance(group, dist.ProcessGroup), "every rank is in a replica"
+        atexit.register(_destroy, weakref.ref(group), os.getpid())
         own_readers = [rank for _, rank in sorted(readers[dp_rank].items())]
-        return cls(Ranks(local.index(dp_rank), len(local), by_worker), own_readers, layout, group)
+        return cls(Ranks(local.index(dp_rank), len(local), by_worker), own_readers, layout, weakref.ref(group))
 
     def broadcast(self, loader: Iterable[Any], turns: range) -> Generator[Any, None, None]:
         """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`."""
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
-        dist.barrier(self.group)
+        dist.barrier(self._live_group())
         rank = dist.get_rank()
         batches = attempts(loader if rank in self.readers else ())
         if rank in self.readers[: turns.start]:
@@ -64,5 +70,20 @@ class Replica:
         for turn in turns:
             reader = self.readers[turn % len(self.readers)]
             message = [next(batches) if reader == rank else None]
-            dist.broadcast_object_list(message, reader, self.group)
+            dist.broadcast_object_list(message, reader, self._live_group())
             yield message[0]
+
+    def _live_group(self) -> "dist.ProcessGroup":
+        if (group := self.group()) is None:
+            raise Error("this loader's process group has been destroyed; make a new dataset and loader")
+        return group
+
+
+def _destroy(group: "weakref.ref[dist.ProcessGroup]", pid: int) -> None:
+    """Ends the group's threads, since one that takes the GIL while the interpreter ends aborts the process.
+
+    A forked child has no such threads, and would wait for them for ever.
+    """
+    if pid == os.getpid() and (live := group()) is not None:
+        with suppress(ValueError):  # it has been destroyed already
+            dist.destroy_process_group(live)
