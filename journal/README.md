@@ -149,6 +149,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A pass that began before `set_epoch` mixed two epochs](bug-pass-began-before-set-epoch.md)
 - [A count or a length stood for the wrong samples](bug-counts-that-named-no-samples.md)
 - [The checks missed divisions, and ended right programs](bug-checks-guessed-from-one-rank.md)
+- [A rank of a split model aborted as it exited](bug-a-rank-aborted-as-it-exited.md)
 - [A `Subset` held out samples that had been trained on](bug-subset-held-out-trained-samples.md)
 - [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
 - [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
@@ -242,6 +243,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The head was not found](bug-the-head-was-not-found.md)
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
 - [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
+- [Tests met each other's ports and process ids](bug-tests-met-each-other.md)
 - [An install ended a launch that was gathering](bug-an-install-ended-a-launch.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
 

@@ -34,10 +34,10 @@ def in_parallel(call, items):
         return list(threads.map(call, items))
 
 
-def free_port():
+def free_port(among=range(10_000, 32_000)):
     """A port that is claimed as `up` claims its own, so it stays free until used, and across a restart."""
     while True:
-        port = random.SystemRandom().randrange(10_000, 32_000)
+        port = random.SystemRandom().choice(among)
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as claim:
             claim.bind(f"\0reshuffle-port-{port}")
             socket.create_server(("127.0.0.1", port)).close()
@@ -96,6 +96,13 @@ def is_running(pid):
         return False
 
 
+def start_time(pid):
+    """Tells apart the processes that have had an id. None if none has it now."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    return None
+
+
 class Cluster:
     """A running `reshuffle up`. Nodes are named as in cluster.json: workers are w0, w1 and so on."""
 
@@ -105,7 +112,7 @@ class Cluster:
         self.run = Path(run)
         self.program = str(program)
         self.log = self.run.with_suffix(".log")
-        self._restarted, self._killed = [], set()
+        self._restarted = []
         listing = self.run / "cluster.json"
         listing.unlink(missing_ok=True)
         self._up = self._spawn(
@@ -119,6 +126,7 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
+        self._start_times = {node["pid"]: start_time(node["pid"]) for node in self.nodes.values()}
         self.workers = self.named("worker")
 
     def named(self, role):
@@ -150,22 +158,26 @@ class Cluster:
         """The worker's entry in `status`. Empty while no master knows of it."""
         return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
 
+    def is_running(self, name):
+        pid = self.nodes[name]["pid"]
+        return is_running(pid) and start_time(pid) == self._start_times[pid]
+
     def signal(self, name, number):
-        """Not a node that was killed, whose id may be another test's process by now."""
-        if name in self._killed:
+        """Not a node that has ended, whose id may be another test's process by now."""
+        pid = self.nodes[name]["pid"]
+        if start_time(pid) != self._start_times[pid]:
             raise ProcessLookupError(name)
-        os.kill(self.nodes[name]["pid"], number)
+        os.kill(pid, number)
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)
-        wait_until(lambda: not is_running(self.nodes[name]["pid"]), f"{name} is dead")
-        self._killed.add(name)
+        wait_until(lambda: not self.is_running(name), f"{name} is dead")
 
     def restart(self, name):
         """Starts a node that was killed."""
         self._restarted.append(self._spawn(self.nodes[name]["argv"]))
-        self.nodes[name]["pid"] = self._restarted[-1].pid
-        self._killed.discard(name)
+        pid = self.nodes[name]["pid"] = self._restarted[-1].pid
+        self._start_times[pid] = start_time(pid)
 
     def exit_status(self, name):
         """How a restarted node ended: its exit code, or minus the signal. `up` logs those of its own."""
@@ -174,6 +186,9 @@ class Cluster:
 
     def stop(self):
         for process in self._restarted:
+            if process.poll() is not None:
+                with contextlib.suppress(OSError), self.log.open("a") as log:
+                    print(f"a restarted {process.args[1]} had ended with {process.returncode}", file=log)
             process.kill()
             process.wait()
         self._up.terminate()

@@ -106,8 +106,12 @@ class Site:
         self.new_port()
 
     def new_port(self):
-        """As another head would have. The machines meet one below `--port`."""
-        self.port = free_port() + 1
+        """As another head would have. The machines meet one below `--port`.
+
+        Only the head claims `--port`, and the others dial it after that is lost. So it lies where no other
+        test's master is put, whose job would have the same corpus and names.
+        """
+        self.port = free_port(range(2400, 7000, 2)) + 1
 
     def start(self, host, *flags, command=TRAINER, prefix=(), stdin=subprocess.PIPE, **variables):
         variables = {"RESHUFFLE_CORPUS": self.folder / "corpus", "RESHUFFLE_PORT": self.port} | variables

@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, is_running, wait_until
+from cluster import PATIENCE_S, Cluster, wait_until
 from etcd_server import Etcd
 from faults import trainer
 from faults.observe import StatusRecorder, disk_usage
@@ -149,7 +149,7 @@ class RecordedJob:
         """Returns once that many more are released. Fails if a process has died by itself."""
 
         def released():
-            dead = [name for name, node in self.cluster.nodes.items() if not is_running(node["pid"])]
+            dead = [name for name in self.cluster.nodes if not self.cluster.is_running(name)]
             dead = [f"{name} (exit status {self.cluster.exit_status(name)})" for name in dead]
             dead += [f"the trainer of {who}" for who, it in self._trainers.items() if it.poll() is not None]
             assert not dead, f"died with no fault: {', '.join(dead)}"

@@ -1,0 +1,15 @@
+# Tests met each other's ports and process ids
+
+**How it showed.** In one run of CI, a standby in `test_a_woken_master_steps_down_and_its_followers_find_the_new_one` logged its start and then never answered. Found by the test suite.
+
+**Cause.** Not known for sure. The standby had bound both its ports, so neither was taken, and it gave no error. That is how a signal from outside looks, and one test did signal nodes that it had killed before.
+Ids wrap within seconds under CI, and a signal to any thread's id reaches its process. The same steps did not show it again in 1,754 runs, nor the whole test in 96.
+In one of those runs the standby exited with 2, since its port was in use in spite of the claim. Other programs ran beside it, which make no such claims.
+
+Reading the rigs showed two ways in which tests could still meet.
+- `Cluster` spared only the ids of nodes that it had killed, and not of those that had exited by themselves.
+- A launch's `--port` is claimed only by its head. Once that is lost, the other machines dial a port that another test's master may be given, whose job has the same corpus and names.
+
+**Fix.** `Cluster` knows a node by its id and its start time. Launches take their ports from a range of their own. And a test's log now says how a restarted node had ended, which would have settled this.
+
+**Cost.** None: only tests changed.
