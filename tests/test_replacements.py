@@ -228,13 +228,18 @@ def test_a_record_that_a_master_has_only_copied_vouches_for_no_changed_corpus(
     assert_refuses_the_added_file(cluster)
 
 
+def begin_and_add_a_file(up, corpus, tmp_path, flags):
+    cluster = up(3, *flags)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    return cluster
+
+
 @pytest.mark.parametrize("etcd_flags", [True], indirect=True)
 def test_a_standby_that_has_seen_the_job_go_on_resumes_it_beside_a_stray_file(
     up, corpus, tmp_path, etcd_flags
 ):
-    cluster = up(3, *etcd_flags)
-    cluster.epoch(0)
-    add_a_file(corpus, tmp_path / "corpus")
+    cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
     address = describe_second_master(cluster)
     folder = Path(flag(cluster, "m1", "--dir"))
     cluster.restart("m1")
@@ -376,9 +381,7 @@ def test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_
 def test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_gone(
     up, corpus, tmp_path, etcd_flags
 ):
-    cluster = up(3, *etcd_flags)
-    cluster.epoch(0)
-    add_a_file(corpus, tmp_path / "corpus")
+    cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
     time.sleep(5)

@@ -561,10 +561,8 @@ def test_a_new_job_does_not_take_its_members_from_a_leftover_folder(up, corpus):
     assert_whole(cluster.epoch(0), corpus)
 
 
-@pytest.mark.parametrize("job", ["new", "under way"])
-def test_a_lone_folder_with_the_same_workers_gives_no_epoch_without_an_operators_word(up, corpus, job):
-    cluster = up(3)
-    cluster.epoch(5)
+def restart_with_only_the_folder_of_w0(cluster):
+    """Returns once the master asks for an operator's word."""
     for name in cluster.nodes:
         cluster.kill(name)
     for name in ("m0", "w1", "w2"):
@@ -572,6 +570,13 @@ def test_a_lone_folder_with_the_same_workers_gives_no_epoch_without_an_operators
     for name in cluster.nodes:
         cluster.restart(name)
     wait_until(lambda: await_advice(cluster)[-2:] == ["keep", "--force"], "the master asks")
+
+
+@pytest.mark.parametrize("job", ["new", "under way"])
+def test_a_lone_folder_with_the_same_workers_gives_no_epoch_without_an_operators_word(up, corpus, job):
+    cluster = up(3)
+    cluster.epoch(5)
+    restart_with_only_the_folder_of_w0(cluster)
     assert cluster.connect("w0").job() is None
     if job == "new":
         cluster.kill("w0")
@@ -590,13 +595,7 @@ def test_a_lone_folder_of_a_job_that_has_shrunk_takes_an_operators_word(up, corp
     cluster = up(3)
     cluster.command("members", "remove", "w1", "w2")
     cluster.epoch(0, ["w0"])
-    for name in cluster.nodes:
-        cluster.kill(name)
-    for name in ("m0", "w1", "w2"):
-        shutil.rmtree(cluster.nodes[name]["dir"])
-    for name in cluster.nodes:
-        cluster.restart(name)
-    wait_until(lambda: await_advice(cluster)[-2:] == ["keep", "--force"], "the master asks")
+    restart_with_only_the_folder_of_w0(cluster)
     with pytest.raises(reshuffle.Timeout):
         cluster.connect("w0").epoch(0, 1)
     if job == "new":
