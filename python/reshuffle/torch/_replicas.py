@@ -57,7 +57,8 @@ class Replica:
         assert isinstance(group, dist.ProcessGroup), "every rank is in a replica"
         atexit.register(_destroy, weakref.ref(group), os.getpid())
         own_readers = [rank for _, rank in sorted(readers[dp_rank].items())]
-        return cls(Ranks(local.index(dp_rank), len(local), by_worker), own_readers, layout, weakref.ref(group))
+        ranks = Ranks(local.index(dp_rank), len(local), by_worker)
+        return cls(ranks, own_readers, layout, weakref.ref(group))
 
     def broadcast(self, loader: Iterable[Any], turns: range) -> Generator[Any, None, None]:
         """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`."""
