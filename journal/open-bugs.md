@@ -54,7 +54,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then` | etcd shows [just what it would if all the job's machines were lost](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
-| `test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head` | [A lost head looks like a paused one](bug-a-leftover-held-a-launch-up.md), which can take machines in. |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
 | `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |
 | `test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two` | The job's folder [looks like that of a machine which was tried alone](bug-run-took-another-jobs-folder.md). |

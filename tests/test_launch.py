@@ -504,6 +504,34 @@ def test_a_minority_of_an_earlier_launch_is_waited_for_if_it_can_take_machines_i
     assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
+@pytest.mark.parametrize("hosts", ["site", "network"])
+def test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers(
+    request, corpus, hosts
+):
+    hosts = request.getfixturevalue(hosts)
+    head, *moved = first = hosts.launch("abc", "--masters", 3, "--senders", 3)
+    train(first, 0, corpus)
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    for machine in moved:
+        machine.cut_power()
+    request.getfixturevalue("site").new_port()
+    later = hosts.launch("bc", "--launch-timeout", "20s", command=["true"])
+    assert_refused_by_all(later, "which is silent")
+
+
+def test_a_master_that_may_be_restarting_does_not_pass_for_a_lost_head(site, corpus):
+    head, *moved = first = site.launch("abc", "--masters", 3, "--senders", 3)
+    train(first, 0, corpus)
+    head.process.send_signal(signal.SIGSTOP)
+    os.kill(head.nodes()["master"], signal.SIGKILL)
+    for machine in moved:
+        machine.cut_power()
+    site.new_port()
+    began = time.monotonic()
+    site.launch("bc")[0].await_line("this machine is")
+    assert time.monotonic() - began > 5, "`run` may take 5 s to start a master again"
+
+
 def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):
     head, _, *moved = first = site.launch("abcd", "--masters", 2, "--senders", 2)
     train(first, 0, corpus)

@@ -143,16 +143,27 @@ fn ask_one(
     Err(OperatorError::Unreachable(format!("{master}: {cause}")))
 }
 
-/// Puts a request to every master at once, and returns the answers of those that give one in time.
-pub fn ask_all(masters: &[String], request: &ToMaster, security: &Security, timeout: Duration) -> Vec<Order> {
+/// Puts a request to every master at once, and returns each one's answer. The error is `WouldBlock` if something took
+/// the call, and then said nothing in time.
+pub fn ask_all(
+    masters: &[String],
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+) -> Vec<io::Result<Order>> {
     let ask = |master: &String| {
         let mut link = MasterLink { address: master.clone(), stream: None };
-        let body = link.exchange(request, security, timeout).ok()?;
-        message::decode::<FromMaster>(&body).ok().map(|answer| answer.order)
+        let body = link.exchange(request, security, timeout)?;
+        message::decode::<FromMaster>(&body)
+            .map(|answer| answer.order)
+            .map_err(|_| ErrorKind::InvalidData.into())
     };
     thread::scope(|scope| {
         let askers: Vec<_> = masters.iter().map(|master| scope.spawn(move || ask(master))).collect();
-        askers.into_iter().filter_map(|asker| asker.join().ok()?).collect()
+        askers
+            .into_iter()
+            .map(|asker| asker.join().unwrap_or_else(|_| Err(ErrorKind::Other.into())))
+            .collect()
     })
 }
 

@@ -5,6 +5,8 @@
 //! unless it can rule the earlier one out. See `journal/bug-an-earlier-launch-went-on.md`.
 
 use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
     thread,
     time::{Duration, Instant},
 };
@@ -13,7 +15,12 @@ use anyhow::Result;
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
-use super::{Launch, nodes::LONGEST_PAUSE, rendezvous::protocol::LastLaunch};
+use super::{
+    Launch,
+    masters::Reply,
+    nodes::LONGEST_PAUSE,
+    rendezvous::protocol::{LastLaunch, Outlook},
+};
 
 /// A master that is merely being started again listens within this.
 const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
@@ -22,16 +29,17 @@ const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
 /// What this machine has found out about its last launch.
 #[derive(Default)]
 pub struct Earlier {
-    /// By what all the machines remember, it may go on without them.
-    is_in_doubt: bool,
+    outlook: Outlook,
     is_out_of_the_way: bool,
+    /// The masters that have taken a call, and have not been found gone since.
+    living: BTreeSet<SocketAddr>,
     masters_gone_since: Option<Instant>,
 }
 
 impl Earlier {
-    pub fn set_doubt(&mut self, is_in_doubt: bool) {
-        if is_in_doubt != self.is_in_doubt {
-            *self = Self { is_in_doubt, ..Self::default() };
+    pub fn set_outlook(&mut self, outlook: Outlook) {
+        if outlook != self.outlook {
+            *self = Self { outlook, ..Self::default() };
         }
     }
 
@@ -41,11 +49,21 @@ impl Earlier {
             return Ok(None);
         }
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
-        let reports = last.ask_masters(&launch.security, false);
+        let replies = self.call_masters(last, &launch.security);
+        let reports: Vec<_> = replies.iter().filter_map(Reply::report).collect();
         let may_replace = args.replace && args.security.has(Role::Operator)?;
         let operator = may_replace.then(|| args.security.load(&[Role::Operator])).transpose()?;
         let awaited = format!("an earlier launch of this job to end, at {masters}");
         let gone_since = self.masters_gone_since.take();
+        let is_gone = |reply: &Reply| matches!(reply, Reply::Gone);
+        let may_go_on = match self.outlook {
+            Outlook::Settled | Outlook::Headless => false,
+            // Where a master has a machine, so may the head.
+            Outlook::NeedsNewcomers => !self.living.is_empty() || replies.iter().any(is_gone),
+            Outlook::MayGoOn => true,
+        };
+        let is_silent =
+            !self.living.is_empty() || self.outlook == Outlook::MayGoOn && !replies.iter().all(is_gone);
 
         let objection = match operator {
             Some(operator) if !reports.is_empty() => {
@@ -53,7 +71,8 @@ impl Earlier {
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let needs_this_machine = !last.evicts && reports.iter().all(|report| report.misses_worker);
+                let cannot_evict = !last.evicts || self.outlook == Outlook::Headless;
+                let needs_this_machine = cannot_evict && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
@@ -61,23 +80,36 @@ impl Earlier {
                     )
                 })
             }
-            _ if !self.is_in_doubt || last.has_etcd && args.has_etcd() => None,
+            _ if !may_go_on || last.has_etcd && args.has_etcd() => None,
             operator if args.replace => {
                 if let Some(operator) = operator {
                     end_once_in_reach(last.clone(), operator);
                 }
                 None
             }
-            _ if last.are_masters_gone(&launch.security) => {
+            _ if is_silent => Some(format!(
+                "{awaited}, which is silent and may go on behind a cut or after a pause; if it has stopped for \
+                 good, give --replace"
+            )),
+            _ => {
                 let since = self.masters_gone_since.insert(gone_since.unwrap_or_else(Instant::now));
                 (since.elapsed() < GONE_AFTER).then_some(awaited)
             }
-            _ => Some(format!(
-                "{awaited}, which is silent and may go on behind a cut; if it has stopped for good, give --replace"
-            )),
         };
         self.is_out_of_the_way = objection.is_none();
         Ok(objection)
+    }
+
+    fn call_masters(&mut self, last: &LastLaunch, security: &Security) -> Vec<Reply> {
+        let replies = last.call_masters(security, false);
+        for (master, reply) in last.masters.iter().zip(&replies) {
+            match reply {
+                Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
+                Reply::Gone => _ = self.living.remove(master),
+                Reply::Unknown => {}
+            }
+        }
+        replies
     }
 }
 

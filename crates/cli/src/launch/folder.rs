@@ -345,6 +345,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         origin: None,
         masters: Vec::new(),
         is_for_one_machine: false,
+        was_head: false,
         evicts: false,
         may_go_on: false,
         has_etcd: false,

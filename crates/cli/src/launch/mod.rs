@@ -139,6 +139,7 @@ impl Launch {
             origin,
             masters,
             is_for_one_machine: self.place.machines.max == 1,
+            was_head: start.is_head,
             evicts,
             may_go_on,
             has_etcd,

@@ -128,7 +128,7 @@ impl Launch {
                     (awaited, to_prepare) = (Some(line + self.note_on_loopback(meeting)), None)
                 }
                 Some(FromHead::Prepare(preparation)) => {
-                    found.earlier.set_doubt(preparation.is_last_launch_in_doubt);
+                    found.earlier.set_outlook(preparation.outlook);
                     to_prepare = Some(preparation);
                 }
                 Some(_) => {}

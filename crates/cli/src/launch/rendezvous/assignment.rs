@@ -9,7 +9,9 @@ use std::{
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Roles, Settings};
+use super::protocol::{
+    Arrival, EarlierJob, LastLaunch, NodeKind, Outlook, Recorded, Released, Roles, Settings,
+};
 
 const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
 /// A command that fails at once can be launched hundreds of times in a night.
@@ -164,20 +166,20 @@ pub fn launch_id(machines: &[&Arrival], job: JobId, clock: LaunchId) -> LaunchId
     clock.max(believed.unwrap_or(0) + 1)
 }
 
-/// The launches that these machines remember, and that may go on without them.
+/// Whether each launch that these machines remember may go on without them.
 ///
 /// Each release takes more than half of the members of the one before. So a launch is ruled out if half of those are
 /// here, and half of those whom the next release would be for, by the latest record that any of them has.
 ///
 /// A member is here only if the folder that has its vote is, and stays: the new launch takes effect with all of
 /// `machines` or not at all. One that has merely called may go back.
-pub fn launches_in_doubt(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
+pub fn outlooks(machines: &[&Arrival]) -> BTreeMap<LaunchId, Outlook> {
     let mut launches = BTreeMap::<_, Vec<_>>::new();
     for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last.as_ref()?))) {
         launches.entry(last.id).or_default().push((last, *machine));
     }
     let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
-    launches.retain(|id, here| {
+    let outlook_of = |id, here: &[(&LastLaunch, &Arrival)]| {
         let handovers = here.iter().map(|(last, _)| &last.handovers[..]).max_by_key(|it| it.len());
         let voters = here.iter().filter(|(_, machine)| machine.has_its_vote(handovers.unwrap_or_default()));
         let names: BTreeSet<_> = voters.map(|(last, _)| &last.worker).collect();
@@ -189,9 +191,17 @@ pub fn launches_in_doubt(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
                 Some(latest) => latest.electorates.iter().all(is_half_here),
                 None => is_half_here(&here[0].0.members),
             };
-        here.iter().all(|(last, _)| last.may_go_on) && !followed.contains(id) && !lacks_a_majority
-    });
-    launches.into_keys().collect()
+        if here.iter().any(|(last, _)| !last.may_go_on) || followed.contains(&id) {
+            Outlook::Settled
+        } else if !lacks_a_majority {
+            Outlook::MayGoOn
+        } else if here.iter().any(|(last, _)| last.was_head) {
+            Outlook::Headless
+        } else {
+            Outlook::NeedsNewcomers
+        }
+    };
+    launches.iter().map(|(&id, here)| (id, outlook_of(id, here))).collect()
 }
 
 /// The launches of the job that these machines have ruled out, now or before.

@@ -148,10 +148,9 @@ impl Head {
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        let in_doubt = assignment::launches_in_doubt(&arrivals);
+        let outlooks = assignment::outlooks(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
-            let is_last_launch_in_doubt =
-                caller.arrival.last.as_ref().is_some_and(|last| in_doubt.contains(&last.id));
+            let outlook = caller.arrival.last.as_ref().map(|last| outlooks[&last.id]).unwrap_or_default();
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
@@ -167,7 +166,7 @@ impl Head {
                     round,
                     disks,
                     known_launches,
-                    is_last_launch_in_doubt,
+                    outlook,
                 }),
             ));
         }
@@ -279,6 +278,7 @@ fn participants(
             worker,
             address,
             roles,
+            is_head: arrival.incarnation == head,
             succeeds_another: false,
         };
         Participant::new(now, arrival, start)

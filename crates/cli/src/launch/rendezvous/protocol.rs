@@ -63,9 +63,22 @@ pub struct Preparation {
     /// Likewise: the launches that they remember, and so answer for.
     #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
-    /// The machine's last launch may go on without all those that have come.
+    /// Of the machine's last launch.
     #[serde(default)]
-    pub is_last_launch_in_doubt: bool,
+    pub outlook: Outlook,
+}
+
+/// Whether a launch can go on without the machines that have come to a later one, by what those remember.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Outlook {
+    /// It does not evict, is over, or was ruled out before.
+    #[default]
+    Settled,
+    /// Half of its members have come, and so has its head. Nobody can give their places to others.
+    Headless,
+    /// Half of its members have come. It goes on only if its head gives their places to others.
+    NeedsNewcomers,
+    MayGoOn,
 }
 
 /// One `reshuffle run`.
@@ -211,6 +224,9 @@ pub struct LastLaunch {
     /// It could never have had another. `members` does not tell, since a launch may grow.
     #[serde(default)]
     pub is_for_one_machine: bool,
+    /// This folder's `run` was its head.
+    #[serde(default)]
+    pub was_head: bool,
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,
@@ -288,6 +304,8 @@ pub struct Start {
     pub worker: String,
     pub address: IpAddr,
     pub roles: Roles,
+    #[serde(default)]
+    pub is_head: bool,
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,

@@ -282,6 +282,7 @@ impl Running {
             worker,
             address: arrival.address,
             roles: Roles::default(),
+            is_head: false,
             succeeds_another,
             handovers: self.handovers.clone(),
             ..self.head().start.clone()

@@ -8,7 +8,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Settings, Stage, Start, ToHead},
+    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Outlook, Settings, Stage, Start, ToHead},
     *,
 };
 
@@ -182,6 +182,7 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         origin: None,
         masters: Vec::new(),
         is_for_one_machine: false,
+        was_head: false,
         evicts: true,
         may_go_on: true,
         has_etcd: false,
@@ -198,8 +199,8 @@ fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
     for id in 2..500 {
         head = after(0, id, assignment::launches_followed(&[&head], JOB.id));
     }
-    assert!(assignment::launches_in_doubt(&[&spare]).contains(&1));
-    assert!(!assignment::launches_in_doubt(&[&head, &spare]).contains(&1));
+    assert_eq!(assignment::outlooks(&[&spare])[&1], Outlook::MayGoOn);
+    assert_eq!(assignment::outlooks(&[&head, &spare])[&1], Outlook::Settled);
 }
 
 #[test]
@@ -213,7 +214,7 @@ fn a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch() {
         meeting.pass(LAST_CALL.as_secs() + 1, heard, &Stage::Waiting);
         let Some(FromHead::Prepare(preparation)) = meeting.last_word_to(1) else { panic!("it still waits") };
         assert_eq!(
-            (preparation.machines, preparation.is_last_launch_in_doubt),
+            (preparation.machines, preparation.outlook == Outlook::MayGoOn),
             (heard.len(), heard.len() == 2)
         );
     }
