@@ -6,8 +6,11 @@ Found by CI, once, on an overloaded machine. It is what [an earlier fix](bug-lau
 
 **Cause.** Only the main thread holds signals across the `exec`. Another thread took this one, it seems, and the `exec` ended that thread before its handler had run.
 
-**Fix.** The signals to stop get their default action back first, so the kernel ends the process as one is sent. The first process of a container has no default action, and keeps the handler and its race.
+**A fix that was not enough.** The signals to stop got their default action back first. A tester who stalled the other threads with ptrace lost SIGTERM in 17 of 20 runs before that, and in none after.
+But with such stalls it was still lost between the hold and the default action, and SIGQUIT up to the `exec`. The first process of a container, which has no default action, kept the whole race.
+
+**Fix.** No other thread of `run` ever takes one of these signals: each is started with them held. So the main thread has either handled a signal, or holds it for the next program.
 
 **Cost.** In that moment `run` dies of the signal, where it exited with 128 and its number.
 
-**Test.** `test_a_signal_that_comes_as_a_launch_starts_over_means_what_it_always_does` in `tests/test_launch_faults.py`, which without the fix fails only by chance.
+**Tests.** `test_no_thread_that_a_start_over_ends_can_take_a_signal_with_it` in `tests/test_launch.py`, and `test_a_signal_that_comes_as_a_launch_starts_over_means_what_it_always_does` in `tests/test_launch_faults.py`, which without the fix fails only by chance.

@@ -1,5 +1,6 @@
 """A launch by `reshuffle run` is the operator's act: its machines are the membership, whatever was before."""
 
+import contextlib
 import json
 import os
 import re
@@ -15,7 +16,7 @@ import pytest
 import record_elastic
 from cluster import free_port, wait_until
 from etcd_server import Etcd
-from launches import assert_refused_by_all, finish, train, write_as_the_first_release
+from launches import assert_refused_by_all, family, finish, train, write_as_the_first_release
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -133,6 +134,26 @@ def test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_ru
     assert "a later launch has taken the job over" in first[2].log.read_text()
     train(second, 2, corpus)
     assert [figures["epoch"] for figures in second[0].status()["epochs"]] == [0, 1, 2]
+
+
+def held_signals(status):
+    mask = int(status.read_text().split("SigBlk:")[1].split()[0], 16)
+    return {number for number in signal.Signals if mask >> (number - 1) & 1}
+
+
+def test_no_thread_that_a_start_over_ends_can_take_a_signal_with_it(site, corpus, etcd):
+    train(machines := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    for machine in machines:
+        main, *children = family(machine.process.pid)
+        for thread in Path(f"/proc/{main}/task").iterdir():
+            # Some live only for one question.
+            with contextlib.suppress(OSError):
+                held = held_signals(thread / "status")
+                has_ended = "Threads:\t0" in (thread / "status").read_text()
+                assert thread.name == str(main) or has_ended or {signal.SIGTERM, signal.SIGUSR1} <= held
+        # A process holds all signals for a moment as it starts a thread.
+        statuses = [Path(f"/proc/{pid}/status") for pid in (main, *children)]
+        wait_until(lambda all=statuses: not any(map(held_signals, all)), "no process holds a signal")
 
 
 def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, etcd):

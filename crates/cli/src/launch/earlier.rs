@@ -17,6 +17,7 @@ use reshuffle_wire::access::Role;
 
 use super::{
     Launch,
+    keeper::Signals,
     masters::Reply,
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::{LastLaunch, Outlook},
@@ -83,7 +84,7 @@ impl Earlier {
             _ if !may_go_on || last.has_etcd && args.has_etcd() => None,
             operator if args.replace => {
                 if let Some(operator) = operator {
-                    end_once_in_reach(last.clone(), operator);
+                    Signals::kept_from_threads(|| end_once_in_reach(last.clone(), operator));
                 }
                 None
             }

@@ -65,32 +65,27 @@ impl Signals {
     /// first process of a container.
     pub fn obey_while(flag: &Arc<AtomicBool>) -> Result<()> {
         if getpid().is_init() {
-            Self::exit_while(flag)?;
+            for signal in Self::heeded().filter(|signal| STOPPING_SIGNALS.contains(signal)) {
+                signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, flag.clone())?;
+            }
         }
         // After a start-over, some may have been waiting.
         host::hold_signals(Self::heeded(), false);
         Ok(())
     }
 
-    /// Before an `exec`. A signal to stop that another thread takes ends the process, and any other waits for the next.
-    pub fn hand_over() -> Result<()> {
+    /// Before an `exec`. Signals wait from now on, for the next program. That takes [`Self::kept_from_threads`].
+    pub fn hand_over() {
         host::hold_signals(Self::heeded(), true);
-        if getpid().is_init() {
-            return Self::exit_while(&Arc::new(true.into()));
-        }
-        // The kernel then ends it at once. A handler might not get to run before the `exec` ends its thread.
-        for signal in Self::heeded().filter(|signal| STOPPING_SIGNALS.contains(signal)) {
-            // SAFETY: the default action runs no code of ours.
-            unsafe { libc::signal(signal, libc::SIG_DFL) };
-        }
-        Ok(())
     }
 
-    fn exit_while(flag: &Arc<AtomicBool>) -> Result<()> {
-        for signal in Self::heeded().filter(|signal| STOPPING_SIGNALS.contains(signal)) {
-            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, flag.clone())?;
-        }
-        Ok(())
+    /// For the main thread. The threads that `start` starts never take a signal, since an `exec` could end one
+    /// before it has acted on that.
+    pub fn kept_from_threads<T>(start: impl FnOnce() -> T) -> T {
+        host::hold_signals(Self::heeded(), true);
+        let started = start();
+        host::hold_signals(Self::heeded(), false);
+        started
     }
 
     fn heeded() -> impl Iterator<Item = i32> {

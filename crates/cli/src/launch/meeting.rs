@@ -17,6 +17,7 @@ use reshuffle_wire::access::Role;
 
 use super::{
     Launch, any_address_like,
+    keeper::Signals,
     rendezvous::{
         Attendee, Head, Patience,
         protocol::{Arrival, NodeKind, Settings},
@@ -68,9 +69,10 @@ impl Launch {
             let patience =
                 Patience { after_success: self.args.job.evict_after, for_a_node: self.args.launch_timeout };
             let mut machine = Head::new(&arrival, self.place.last_call, patience);
-            thread::spawn(move || _ = network.run(&mut machine))
+            Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
         });
-        Ok(Meeting { attendee: Attendee::start(head, arrival, self.security.clone())?, head: thread })
+        let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;
+        Ok(Meeting { attendee, head: thread })
     }
 
     fn look_up_head(&self) -> Option<SocketAddr> {

@@ -115,7 +115,7 @@ impl Launch {
             attendee.next();
         }
         if outcome.is_err() && attendee.is_to_start_over() && !has_begun {
-            Signals::hand_over()?;
+            Signals::hand_over();
             let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
             return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
         }

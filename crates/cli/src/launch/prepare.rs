@@ -21,6 +21,7 @@ use reshuffle_wire::{
 use super::{
     Launch,
     earlier::{Earlier, Stranger},
+    keeper::Signals,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -188,7 +189,7 @@ impl Launch {
         let is_new = found.manifest.is_none();
         if is_new && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
-            found.indexing = Some(thread::spawn(move || launch.index(&roles)));
+            found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(move || launch.index(&roles))));
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);

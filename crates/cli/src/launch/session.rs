@@ -85,7 +85,7 @@ impl<'a> Session<'a> {
             attendee,
             signals,
             nodes: Nodes::start(launch, start)?,
-            lookout: Lookout::start(launch, start)?,
+            lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation::default(),
             stalls: Stalls::new(launch, start),
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
