@@ -58,8 +58,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |
 | `test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two` | The job's folder [looks like that of a machine which was tried alone](bug-run-took-another-jobs-folder.md). |
 | `test_a_survivor_passes_over_the_folder_in_which_the_first_release_tried_it_alone` | 0.1.0's note [does not say that its line allowed one machine](bug-run-took-another-jobs-folder.md). To go by its members is left to try. |
-| `test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stopped_first` | A head that is stopped [leaves the launch to its standby](bug-a-name-in-etcd-outlived-its-job.md), so nobody sees it end. |
-| `test_the_next_experiment_takes_over_the_name_though_its_note_is_not_of_the_launch_in_etcd` | A folder [notes only its last launch](bug-a-name-in-etcd-outlived-its-job.md), and 0.1.0's does not say how that ended. |
 | `test_up_takes_fewer_workers_though_its_master_and_one_of_them_have_lost_their_folders` | The workers that have the record [are not most of the blank master's members](bug-a-failed-start-undid-a-change.md). |
 | `test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out`, `test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 

@@ -229,6 +229,15 @@ def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stop
     assert_the_next_experiment_runs(site, "ab", *flags)
 
 
+def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_masters_were_killed(site, corpus, etcd):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--masters", 2, "--senders", 2]
+    train(job := site.launch("abc", *flags), 0, corpus)
+    for machine in job:
+        machine.cut_power()
+    [experiment] = site.launch("b", *flags, "--seed", 7, command=["true"])
+    assert experiment.exit_code() == 0
+
+
 @pytest.mark.parametrize("written_by", ["the first release", "a later launch"])
 def test_the_next_experiment_takes_over_the_name_though_its_note_is_not_of_the_launch_in_etcd(
     site, corpus, etcd, tmp_path, written_by

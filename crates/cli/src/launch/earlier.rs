@@ -101,6 +101,21 @@ impl Earlier {
         Ok(objection)
     }
 
+    /// Whether the last launch is known to be over. That it has no leader in etcd does not show that.
+    pub fn is_over(&mut self, launch: &Launch, last: &LastLaunch, has_leader: bool) -> bool {
+        // 0.1.0 noted neither its masters nor how it ended.
+        let are_masters_gone = if last.masters.is_empty() {
+            launch.folder.node_dir(Role::Master).exists()
+        } else if !last.may_go_on || matches!(self.outlook, Outlook::Settled | Outlook::Headless) {
+            return true;
+        } else {
+            self.call_masters(last, &launch.security).iter().all(|reply| matches!(reply, Reply::Gone))
+        };
+        let since = self.masters_gone_since.unwrap_or_else(Instant::now);
+        self.masters_gone_since = (are_masters_gone && !has_leader).then_some(since);
+        self.masters_gone_since.is_some_and(|since| since.elapsed() >= GONE_AFTER)
+    }
+
     fn call_masters(&mut self, last: &LastLaunch, security: &Security) -> Vec<Reply> {
         let replies = last.call_masters(security, false);
         for (master, reply) in last.masters.iter().zip(&replies) {

@@ -74,7 +74,7 @@ impl Launch {
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
-                    .free_name(name, &etcd, start.job)
+                    .free_name(name, &etcd, start.job, &mut found.earlier)
                     .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
@@ -95,14 +95,20 @@ impl Launch {
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
     /// there too, if this machine knows that its launch is over.
-    fn free_name(&self, name: &str, etcd: &Etcd, job: Job) -> Result<Option<String>, String> {
+    fn free_name(
+        &self,
+        name: &str,
+        etcd: &Etcd,
+        job: Job,
+        earlier: &mut Earlier,
+    ) -> Result<Option<String>, String> {
         let other = etcd.record()?.map(|record| record.state).filter(|state| state.spec.id() != job.id);
         let Some(other) = other else { return Ok(None) };
-        // A launch that has no leader may still run, so that alone is no reason.
+        let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
         let has_ended_here = |last: &LastLaunch| {
-            (last.job.id, last.id) == (other.spec.id(), other.roster.launch.id)
-                && last.has_etcd
-                && !last.may_go_on
+            last.job.id == other.spec.id()
+                && (last.id == writer || last.follows.contains(&writer))
+                && earlier.is_over(self, last, has_leader)
         };
         let is_free = self.folder.last_launch().is_some_and(has_ended_here) && etcd.delete_record()?;
         Ok((!is_free).then(|| {
