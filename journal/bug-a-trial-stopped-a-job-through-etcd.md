@@ -6,15 +6,20 @@ Found by a tester of the operator's tools.
 **Cause.** A launch's master takes the lead from any earlier launch's. Only machines that remembered that launch waited for it.
 
 **Fix.** The first master's machine looks into etcd before the launch starts. If a launch leads there that none of the machines remembers, it waits, unless it has `--replace`.
-Once it has seen that one keep its lease for 7 s, it also waits out a gap of that long, as between two leaders. A lease that has run out is not waited for.
 A launch that a machine remembers is [that machine's to wait for](bug-an-earlier-launch-went-on.md), as before.
 
-**Cost.** To move a job that still runs to machines that are all new takes `--replace`. Such a launch waits up to 3 s for the lease of one that has just ended.
-A trial that comes just while the job has no leader still takes it over: that is what a job looks like whose machines are all lost.
+**Cost.** To move a job that still runs, or is frozen, to machines that are all new takes `--replace`. Such a launch waits 7 s after the lease of one that has ended.
 
 **Test.** `test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it` in `tests/test_launch.py`.
 
 **Later.** A tester of this fix found that a waiting trial took the lead as etcd came back from an outage. It now waits 7 s after one, if the record is a stranger's
-(`test_a_trial_does_not_slip_in_as_etcd_comes_back`). What is left is `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then`. A fixed wait would only move the gap, as a master may be paused for any time.
+(`test_a_trial_does_not_slip_in_as_etcd_comes_back`).
 
-**Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`.
+**With no leader.** A trial that came while the job's master was paused still took the job over, since etcd showed just what it would if all machines were lost. Now a launch that leads notes its masters' addresses there,
+and the trial calls them. It waits while one answers or takes the call, and until there has been no such sign and no leader for 7 s (`test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then`).
+Masters that reach neither etcd nor the trial for so long count as lost, as they must: that is all that anybody sees of machines that are.
+
+**Another path.** A tester of the operator's tools named a copy of the corpus, on a new head and a machine that had left the job. That machine did not take its last launch for one of this line's job,
+and the head's took it to answer for that launch, so nobody waited. A machine now says whether it does (`test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_has_left`).
+
+**Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`, `other_path_ends_the_job`.

@@ -52,7 +52,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
-| `test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then` | etcd shows [just what it would if all the job's machines were lost](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
 | `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |

@@ -206,6 +206,21 @@ def test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_th
     assert ask("c").returncode == 0
 
 
+def test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_has_left(
+    site, corpus, etcd, tmp_path
+):
+    *others, left = job = site.launch("abc", "--etcd", etcd.url)
+    train(job, 0, corpus)
+    left.cut_power()
+    site.new_port()
+    copy = shutil.copytree(tmp_path / "corpus", tmp_path / "copy")
+    flags = ["--etcd", etcd.url, "--launch-timeout", "15s"]
+    trial = site.launch("dc", *flags, command=["true"], RESHUFFLE_CORPUS=copy)
+    assert [machine.exit_code() for machine in trial] == [2, 2]
+    assert not any("this machine is" in machine.log.read_text() for machine in trial)
+    assert [machine.process.poll() for machine in others] == [None, None]
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):

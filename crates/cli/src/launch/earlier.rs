@@ -12,13 +12,14 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_shell::security::Security;
-use reshuffle_wire::access::Role;
+use reshuffle_plan::JobId;
+use reshuffle_shell::{ledger::etcd::Etcd, security::Security};
+use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{
     Launch,
     keeper::Signals,
-    masters::Reply,
+    masters::{self, Reply},
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::{LastLaunch, Outlook},
 };
@@ -129,33 +130,38 @@ impl Earlier {
     }
 }
 
-/// A launch of this job that leads in etcd, and that none of the machines knows of. Our master would take the lead from
+/// A launch of this job that is in etcd, and that none of the machines answers for. Our master would take the lead from
 /// it, and so end it.
 #[derive(Default)]
 pub struct Stranger {
-    first_seen_at: Option<Instant>,
-    /// Until then it may merely be between two leaders.
-    may_be_back_until: Option<Instant>,
+    /// Since when it has given no sign of life. For a while it may merely be between two leaders.
+    quiet_since: Option<Instant>,
 }
 
 impl Stranger {
-    /// While etcd is away every job loses its leader.
-    pub fn note_outage(&mut self) {
-        self.may_be_back_until = Some(Instant::now() + GONE_AFTER);
-    }
-
-    /// What to wait for, if anything, given whether the leader and the record are such a launch's.
-    pub fn objection(&mut self, leads: bool, has_the_record: bool) -> Option<String> {
-        let now = Instant::now();
-        // By then a dead master's lease would have run out.
-        if leads && now > *self.first_seen_at.get_or_insert(now) + GONE_AFTER {
-            self.may_be_back_until = Some(now + GONE_AFTER);
+    /// What to wait for, if anything. Fails if etcd does not answer. `record` is the launch that has written it.
+    pub fn objection(
+        &mut self,
+        launch: &Launch,
+        etcd: &Etcd,
+        record: Option<(JobId, LaunchId)>,
+        is_strange: impl Fn(LaunchId) -> bool,
+    ) -> Result<Option<String>, String> {
+        let since = self.quiet_since.take().unwrap_or_else(Instant::now);
+        let leads = etcd.at_any_member(Etcd::leading_launch)?.is_some_and(&is_strange);
+        if !leads {
+            let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
+            let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
+            if !masters::call(&masters, (job, id), "", false, &launch.security).iter().any(Reply::shows_life)
+            {
+                self.quiet_since = Some(since);
+            }
         }
-        (leads || has_the_record && Some(now) < self.may_be_back_until).then(|| {
-            "an earlier launch of this job to end, which leads in etcd; stop it, or give --replace; for a trial \
-             beside it, give another --etcd-job"
+        Ok(self.quiet_since.is_none_or(|since| since.elapsed() < GONE_AFTER).then(|| {
+            "an earlier launch of this job to end, which is in etcd; stop it, or give --replace; for a trial beside \
+             it, give another --etcd-job"
                 .into()
-        })
+        }))
     }
 }
 

@@ -3,9 +3,10 @@
 
 use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
+use reshuffle_plan::JobId;
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
-    control::{Order, ToMaster},
+    control::{LaunchId, Order, ToMaster},
     status::LaunchReport,
 };
 
@@ -26,9 +27,33 @@ pub enum Reply {
 }
 
 impl Reply {
+    pub fn shows_life(&self) -> bool {
+        matches!(self, Self::Report(_) | Self::Mute)
+    }
+
     pub fn report(&self) -> Option<&LaunchReport> {
         if let Self::Report(report) = self { Some(report) } else { None }
     }
+}
+
+/// Asks each master about a job's launch, in the name of a worker's machine.
+pub fn call(
+    masters: &[SocketAddr],
+    (job, launch): (JobId, LaunchId),
+    worker: &str,
+    has_ended: bool,
+    security: &Security,
+) -> Vec<Reply> {
+    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended };
+    let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
+    let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
+    let replies = answers.into_iter().map(|answer| match answer.map_err(|error| error.kind()) {
+        Ok(Order::Launch(report)) if (report.job, report.launch) == (job, launch) => Reply::Report(report),
+        Ok(Order::Launch(_)) | Err(ErrorKind::ConnectionRefused) => Reply::Gone,
+        Err(ErrorKind::WouldBlock) => Reply::Mute,
+        _ => Reply::Unknown,
+    });
+    replies.collect()
 }
 
 impl LastLaunch {
@@ -48,17 +73,7 @@ impl LastLaunch {
 
     /// One reply for each master.
     pub fn call_masters(&self, security: &Security, has_ended: bool) -> Vec<Reply> {
-        let request = ToMaster::AskLaunch { launch: self.id, worker: self.worker.clone(), has_ended };
-        let answers = operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
-        let replies = answers.into_iter().map(|answer| match answer.map_err(|error| error.kind()) {
-            Ok(Order::Launch(report)) if (report.job, report.launch) == (self.job.id, self.id) => {
-                Reply::Report(report)
-            }
-            Ok(Order::Launch(_)) | Err(ErrorKind::ConnectionRefused) => Reply::Gone,
-            Err(ErrorKind::WouldBlock) => Reply::Mute,
-            _ => Reply::Unknown,
-        });
-        replies.collect()
+        call(&self.masters, (self.job.id, self.id), &self.worker, has_ended, security)
     }
 
     /// Has the launch end itself, which takes the operator's credentials.

@@ -137,6 +137,7 @@ impl Launch {
             head_address,
             may_run,
             last: self.folder.last_launch().cloned(),
+            answers_for_last: self.launch_to_rule_out().is_some(),
             disk: self.args.disk.limit(),
             standing: self.folder.standing(),
             released: self.folder.released(),

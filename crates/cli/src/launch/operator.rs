@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_shell::{operator, security::Security};
+use reshuffle_shell::{ledger::etcd::Etcd, operator, security::Security};
 use reshuffle_wire::{
     access::Role,
     control::ToMaster,
@@ -103,6 +103,8 @@ pub struct Operator {
     launch: LastLaunch,
     security: Security,
     count: MachineCount,
+    /// Until it has been told where the launch's masters are.
+    etcd: Option<Etcd>,
     /// The incarnations of the machines that came later and have been made members.
     added: BTreeSet<u64>,
     /// The machines that were joining at the last look.
@@ -119,12 +121,14 @@ impl Operator {
             let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
+        let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;
         let (added, joining, unconfirmed) = Default::default();
-        Ok(Self { launch: record, security, count: launch.place.machines, added, joining, unconfirmed })
+        Ok(Self { launch: record, security, count: launch.place.machines, etcd, added, joining, unconfirmed })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
+        self.etcd.take_if(|etcd| etcd.note_masters(self.launch.id, &self.launch.masters).is_ok());
         let mut add = self.newcomers(&status, roll);
         let is_live =
             |name: &String| status.workers.iter().any(|it| it.name == *name && it.presence == Presence::Live);

@@ -124,8 +124,7 @@ impl Launch {
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
-        let last =
-            self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()));
+        let last = self.launch_to_rule_out();
         let mut to_prepare = None;
         loop {
             match meeting.attendee.next() {
@@ -168,6 +167,11 @@ impl Launch {
                 None => wait = Wait::new(self.args.launch_timeout),
             }
         }
+    }
+
+    /// The last launch, if this line may be of its job. Only those that read the corpus know before the start.
+    pub(super) fn launch_to_rule_out(&self) -> Option<&LastLaunch> {
+        self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()))
     }
 
     fn note_on_loopback(&self, meeting: &Meeting) -> &'static str {
@@ -231,19 +235,23 @@ impl Launch {
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
             let etcd = self.args.etcd_of(job.id)?;
-            let (leader, record) = match etcd.at_any_member(|it| Ok((it.leading_launch()?, it.record()?))) {
-                Ok(found) => found,
-                Err(line) => {
-                    found.stranger.note_outage();
-                    return Ok(Progress::Awaits(format!("etcd; {line}")));
-                }
-            };
             let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
-            let has_the_record = record.as_ref().is_some_and(|it| is_strange(it.state.roster.launch.id));
-            if let Some(line) = found.stranger.objection(leader.is_some_and(is_strange), has_the_record) {
+            let stranger = std::mem::take(&mut found.stranger);
+            let objection = etcd.at_any_member(Etcd::record).and_then(|record| {
+                let state = record.map(|it| it.state).filter(|state| state.spec.id() == job.id);
+                recorded = state.as_ref().and_then(|state| Recorded::of(state, *machines));
+                // While etcd is away every job loses its leader, so what was seen before an outage does not count.
+                found.stranger = stranger;
+                found.stranger.objection(
+                    self,
+                    &etcd,
+                    state.map(|it| (job.id, it.roster.launch.id)),
+                    is_strange,
+                )
+            });
+            if let Some(line) = objection.unwrap_or_else(|line| Some(format!("etcd; {line}"))) {
                 return Ok(Progress::Awaits(line));
             }
-            recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines));
         }
         Ok(Progress::Reached(Stage::Prepared {
             job,
@@ -380,10 +388,10 @@ impl Launch {
 }
 
 impl Recorded {
-    fn of(state: &JobState, job: Job, machines: usize) -> Option<Self> {
+    fn of(state: &JobState, machines: usize) -> Option<Self> {
         let released = state.release.as_ref().map(|release| &release.members);
         let members =
             released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;
-        (state.spec.id() == job.id).then(|| Self { launch: state.roster.launch.id, members: members.clone() })
+        Some(Self { launch: state.roster.launch.id, members: members.clone() })
     }
 }

@@ -154,7 +154,8 @@ impl Head {
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
-            let remembered = reported.iter().filter_map(|it| it.last.as_ref());
+            let remembered =
+                reported.iter().filter_map(|it| it.last.as_ref().filter(|_| it.answers_for_last));
             let known_launches =
                 remembered.flat_map(|last| last.follows.iter().chain([&last.id])).copied().collect();
             answers.push((

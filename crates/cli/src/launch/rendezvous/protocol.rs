@@ -60,7 +60,7 @@ pub struct Preparation {
     /// Of all those machines, for the one that has the first master.
     #[serde(default)]
     pub disks: Vec<DiskLimit>,
-    /// Likewise: the launches that they remember, and so answer for.
+    /// Likewise: the launches that they answer for.
     #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
     /// Of the machine's last launch.
@@ -96,6 +96,9 @@ pub struct Arrival {
     /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
+    /// It is not ready until that launch is out of the way.
+    #[serde(default)]
+    pub answers_for_last: bool,
     #[serde(default)]
     pub disk: DiskLimit,
     #[serde(default)]

@@ -35,6 +35,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         head_address: if number == 0 { own(0) } else { [10, 0, 0, 100] }.into(),
         may_run: NodeKind::ALL.into(),
         last: None,
+        answers_for_last: true,
         standing: None,
         released: None,
     }

@@ -5,6 +5,7 @@
 //! /reshuffle/JOB/record/*   the job record, written only on condition that the writer holds that lease,
 //!                           and that the record is as it left it
 //! /reshuffle/JOB/folder     under `reshuffle up`, where the job's folder was when it last started
+//! /reshuffle/JOB/masters    under `reshuffle run`, the launch that led last, and its masters' addresses
 //! ```
 
 mod election;
@@ -14,7 +15,7 @@ mod mirror;
 mod parts;
 mod resolver;
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use reshuffle_node::master::{Ledger, Record};
 use reshuffle_plan::JobId;
@@ -50,6 +51,7 @@ pub struct Etcd {
     leader_key: String,
     record_prefix: String,
     folder_key: String,
+    masters_key: String,
 }
 
 impl Etcd {
@@ -59,6 +61,7 @@ impl Etcd {
             leader_key: format!("/reshuffle/{job}/leader"),
             record_prefix: format!("/reshuffle/{job}/record/"),
             folder_key: format!("/reshuffle/{job}/folder"),
+            masters_key: format!("/reshuffle/{job}/masters"),
         })
     }
 
@@ -104,6 +107,22 @@ impl Etcd {
                 return Ok(None);
             }
         }
+    }
+
+    /// Notes where a launch that leads has its masters, so that it can be found while it has no leader.
+    pub fn note_masters(&self, launch: LaunchId, masters: &[SocketAddr]) -> Result<(), String> {
+        let value = to_base64(json!([launch, masters]).to_string());
+        let request = json!({ "key": to_base64(&self.masters_key), "value": value });
+        self.gateway.call("kv/put", &request, ANSWER_WITHIN).map(drop)
+    }
+
+    /// Empty unless the last note is of this launch.
+    pub fn masters_of(&self, launch: LaunchId) -> Result<Vec<SocketAddr>, String> {
+        let request = json!({ "key": to_base64(&self.masters_key) });
+        let answer = self.gateway.call("kv/range", &request, ANSWER_WITHIN)?;
+        let noted: Option<(LaunchId, _)> =
+            serde_json::from_slice(&from_base64(&answer["kvs"][0]["value"])).ok();
+        Ok(noted.filter(|(id, _)| *id == launch).map_or(Vec::new(), |(_, masters)| masters))
     }
 
     /// The id of the lease that holds the leader's key, if any does.
