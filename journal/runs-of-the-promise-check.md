@@ -88,5 +88,8 @@ and D113 held again. D45 was not tried again. At 54112db neither pair mixed, in 
 The same leader, in the same term, said 86 next, and never went back. The check compared its last status with what trainers had got since. Now it holds a status
 to what they had got when it was asked for. Two doctored records differ only in that time, and the old checker called both a breach.
 
+**A report at 5f73be9** (seed 960001, `replaced`) was of **keeps_timeout**, for the 13 s in which the check itself had paused that trainer. The signal that woke it had gone to another thread, and was noted
+after the call had been judged. Trainers now leave the signal pending and look for it. `test_a_trainer_knows_of_a_pause_as_soon_as_it_wakes` failed in two of three runs with a handler.
+
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.

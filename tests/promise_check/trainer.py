@@ -15,6 +15,8 @@ import sys
 import time
 from pathlib import Path
 
+from pauses import was_paused
+
 import reshuffle
 
 PR_SET_PDEATHSIG = 1
@@ -22,8 +24,6 @@ PR_SET_PDEATHSIG = 1
 me = json.loads(sys.argv[1])
 rng, last_request = random.Random(me["seed"]), None
 worker = reshuffle.connect(me["socket"], local_rank=me["rank"], local_ranks=me["ranks"], timeout=None)
-pauses = []
-signal.signal(signal.SIGCONT, lambda *_: pauses.append(time.monotonic()))
 
 
 def say(kind, **fields):
@@ -42,11 +42,12 @@ def failed(during, error, **fields):
 @contextlib.contextmanager
 def timed(call, timeout):
     """Records a call that has outlasted its timeout by over a second, unless this process was paused."""
-    began, paused_before = time.monotonic(), len(pauses)
+    was_paused()
+    began = time.monotonic()
     try:
         yield
     finally:
-        if (took := time.monotonic() - began) > timeout + 1 and len(pauses) == paused_before:
+        if (took := time.monotonic() - began) > timeout + 1 and not was_paused():
             say("overran", call=call, timeout=timeout, took=took)
 
 
