@@ -214,6 +214,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
+- [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)
 - [One message stalled the master](bug-one-message-stalled-the-master.md)
 - [Secrets in errors, and a password outside TLS](bug-secrets-in-the-clear.md)
 - [`insecure = false` turned the credentials off](bug-a-switch-that-was-off.md)

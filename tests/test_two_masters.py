@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
 from functools import partial
 from pathlib import Path
 
@@ -106,6 +107,25 @@ def slices_within(cluster, epoch, workers, seconds):
             return cluster.connect(name).epoch(epoch, seconds)
 
     return in_parallel(ask, workers)
+
+
+def test_a_standby_serves_no_figures_of_the_job_and_a_master_that_lost_its_quorum_still_does(up):
+    def metrics(master):
+        with urllib.request.urlopen(f"http://{flag(cluster, master, '--metrics')}/metrics") as page:
+            return page.read().decode()
+
+    cluster = up(3)
+    cluster.epoch(0)
+    describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1").get("next"), "the standby answers")
+    page = wait_until(lambda: "reshuffle_node_connections" in (it := metrics("m1")) and it, "it has metrics")
+    assert not re.findall(r"^reshuffle_(?!node_).*", page, re.MULTILINE)
+
+    for name in cluster.workers:
+        cluster.kill(name)
+    lines = {"reshuffle_node_leads 0.0", 'reshuffle_live_nodes{role="worker"} 0'}
+    wait_until(lambda: lines <= set(metrics("m0").splitlines()), "the first master misses its workers")
 
 
 def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus):

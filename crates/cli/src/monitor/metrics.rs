@@ -31,6 +31,7 @@ pub fn page(role: &str, name: &str, is_healthy: bool, answer: &LoopState, totals
         page.counter("node_sent_bytes", "Messages that this node gave out", traffic.sent_bytes as f64);
         page.gauge("node_connections", "Open connections", *connections as f64);
         match vitals {
+            Some(Vitals::Leader(status)) if stands_by(status) => {}
             Some(Vitals::Leader(status)) => {
                 leads = status.leads;
                 page.job(status);
@@ -47,6 +48,13 @@ pub fn page(role: &str, name: &str, is_healthy: bool, answer: &LoopState, totals
     let mut body = String::new();
     text::encode(&mut body, &page.0).expect("writing to a String cannot fail");
     body
+}
+
+/// A master that hears no node knows nothing of the job, and would show all of it as lost while another leads.
+fn stands_by(status: &Status) -> bool {
+    let workers = status.workers.iter().map(|worker| worker.presence);
+    let mut presences = status.nodes.iter().map(|node| node.presence).chain(workers);
+    !status.leads && !presences.any(|presence| presence == Presence::Live)
 }
 
 struct Page(Registry);
