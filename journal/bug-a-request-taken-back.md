@@ -49,12 +49,12 @@ The first form of this had five faults.
 - A rank left from earlier trainers, which had asked for another epoch, kept a new trainer with one rank waiting for good.
 - A process that dropped its `Slice` fell silent, while its loader processes still read. It now speaks for as long as it lives.
 - A rank that had restarted too could come before another's word, and take the slice from it. If no word has come, it now waits until all ranks ask, or for the worker's first second.
-  A rank that is paused for longer than that gets `SliceExpired`, as the worker cannot tell it from none. To wait for it would hang a rank that looks at the epoch before the others do.
-  `after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused` shows it.
-  We tried waiting with no limit: that test passes, and `after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak` fails, since the rank that is alone gets no slice. The worker hears the same in both.
-  A sign of life that outlasts the wipe, such as an abstract socket for each trainer, is left to try. A forked process that kept it would hang the others.
+  A rank that was paused for longer than that got `SliceExpired`, as the worker could not tell it from none. To wait with no limit hung a rank that looks at the epoch before the others do.
+  So a process that is handed a slice now marks its rank, by an abstract socket (`client/src/mark.rs`), and the worker waits on for a rank that is marked and has said nothing.
+  All ranks asking ends the wait as before, so a mark that is stale or planted holds up only a rank that looks alone. A worker that has another network namespace or path than its trainers sees no marks, and waits its one second.
+  `after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused` and `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused` show it.
 
-**Cost.** One thread in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
+**Cost.** One thread and one socket in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
 
 **A look between a trainer's polls** cannot be told from a restart, so it gets the slice, which may have to be fetched again. That is all: the next poll renews the request, and the look then expires.
 A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice.

@@ -173,6 +173,43 @@ def test_a_wipe_takes_no_slice_from_a_rank_that_has_yet_to_finish_it(up, corpus,
         assert slow.epoch(1, PATIENCE_S).keys == waited.result().keys
 
 
+PAUSED_RANK = """
+import sys, reshuffle
+part = reshuffle.connect(sys.argv[1], local_rank=1, local_ranks=2).epoch(0)
+print(flush=True)
+input()
+list(part)
+"""
+
+
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused(up, disks, tmp_path, comes_back):
+    cluster = up(3, environment=disks.environment)
+    # This process must not speak for the slice, so it loses its way to the worker.
+    socket, link = cluster.socket("w0"), tmp_path / "link"
+    link.symlink_to(socket)
+    cluster.nodes["w0"]["socket"] = str(link)
+    go_back_during_a_release(cluster, disks, ["w0"])
+    link.unlink()
+    streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", PAUSED_RANK, socket], **streams) as slow:
+        try:
+            assert slow.stdout.readline()
+            slow.send_signal(signal.SIGSTOP)
+            wipe(cluster, "w0")
+            new = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2)
+            with pytest.raises(reshuffle.Timeout):
+                new.epoch(1, 4)
+            if comes_back:
+                slow.send_signal(signal.SIGCONT)
+                slow.communicate(b"\n", PATIENCE_S)
+                assert slow.returncode == 0
+                return
+        finally:
+            slow.kill()
+    assert new.epoch(1, PATIENCE_S).epoch == 1
+
+
 def assert_an_old_disk_brings_nothing_back(cluster, old):
     folder = Path(cluster.nodes["w0"]["dir"])
     header = (folder / "reshuffle.header").read_bytes()

@@ -6,7 +6,7 @@
 
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::{fs::MetadataExt, net::UnixDatagram},
     path::{Path, PathBuf},
     process,
     sync::{Mutex, MutexGuard, PoisonError},
@@ -18,7 +18,7 @@ use once_cell::race::OnceBox;
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{Holding, LocalRank, Request, SliceHeader};
 
-use crate::{exchange::Exchange, wait::keep_waiting};
+use crate::{exchange::Exchange, mark::set_mark, wait::keep_waiting};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -34,6 +34,22 @@ struct Note {
     /// One for each rank that this process has asked as.
     holdings: Vec<Holding>,
     told: Incarnation,
+    /// Of those ranks, for a worker that restarts while this process is paused.
+    marks: Vec<(LocalRank, UnixDatagram)>,
+}
+
+impl Note {
+    /// Tries again each time, since a rank's last process may still have had its mark.
+    fn mark_ranks(&mut self) {
+        self.marks.retain(|(rank, _)| self.holdings.iter().any(|it| it.rank == *rank));
+        for &Holding { rank, .. } in &self.holdings {
+            if self.marks.iter().all(|it| it.0 != rank)
+                && let Ok(mark) = set_mark(&self.socket, rank)
+            {
+                self.marks.push((rank, mark));
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -76,10 +92,12 @@ pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, t
     let mut all = notes();
     let earlier = all.notes.extract_if(.., |it| it.socket == socket).next();
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
-    let mut holdings = earlier.map(|it| it.holdings).unwrap_or_default();
+    let (mut holdings, marks) = earlier.map(|it| (it.holdings, it.marks)).unwrap_or_default();
     holdings.retain(|it| it.rank != rank && it.lease == header.lease);
     holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
-    all.notes.push(Note { socket: socket.into(), holdings, told });
+    let mut note = Note { socket: socket.into(), holdings, told, marks };
+    note.mark_ranks();
+    all.notes.push(note);
     all.is_watched =
         all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
 }

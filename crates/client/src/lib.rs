@@ -9,12 +9,14 @@ mod exchange;
 mod files;
 mod fork;
 mod holdings;
+mod mark;
 mod slice;
 mod wait;
 mod worker;
 
 pub use error::ClientError;
 pub use fork::{pause_reads, resume_reads};
+pub use mark::is_marked;
 pub use reshuffle_wire::local::{JobSummary, Lease, LocalRank, Progress, Refusal};
 pub use slice::Slice;
 pub use wait::{OnWait, keep_waiting};

@@ -77,8 +77,12 @@ impl Victim {
     }
 
     fn worker(spec: JobSpec) -> Self {
-        let trainer_files =
-            TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease: Arc::new(|_| true) };
+        let trainer_files = TrainerFiles {
+            data: "data".into(),
+            lease: "lease".into(),
+            write_lease: Arc::new(|_| true),
+            has_had_a_slice: Arc::new(|_| false),
+        };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
             launch: None,

@@ -91,7 +91,12 @@ impl Scenario {
             },
             memory: MEMORY,
             trust_hashes_for: TRUST_HASHES_FOR,
-            trainer_files: TrainerFiles { data: "data".into(), lease: "lease".into(), write_lease },
+            trainer_files: TrainerFiles {
+                data: "data".into(),
+                lease: "lease".into(),
+                write_lease,
+                has_had_a_slice: Arc::new(|_| false),
+            },
             age_of: |_| Duration::ZERO,
         };
         Worker::new(config, &folder.disk, pool)

@@ -90,7 +90,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
 
     let age_of = |unix_time| UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(unix_time);
-    let watched = [data_file.clone(), disk.index_path(), socket];
+    let watched = [data_file.clone(), disk.index_path(), socket.clone()];
     let config = WorkerConfig {
         identity,
         masters,
@@ -103,6 +103,7 @@ pub fn run(args: Args) -> Result<()> {
             data: data_file,
             lease: lease_file,
             write_lease: Arc::new(write_lease),
+            has_had_a_slice: Arc::new(move |rank| reshuffle_client::is_marked(&socket, rank)),
         },
         age_of,
     };

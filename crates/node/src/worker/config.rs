@@ -3,7 +3,10 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use reshuffle_plan::DiskLimit;
-use reshuffle_wire::{control::LaunchId, local::Lease};
+use reshuffle_wire::{
+    control::LaunchId,
+    local::{Lease, LocalRank},
+};
 
 use crate::{Identity, Memory};
 
@@ -28,7 +31,11 @@ pub struct TrainerFiles {
     pub data: PathBuf,
     pub lease: PathBuf,
     pub write_lease: WriteLease,
+    pub has_had_a_slice: HasHadASlice,
 }
+
+/// Whether a process lives that was handed a slice as this rank, even a paused one. It may err either way.
+pub type HasHadASlice = Arc<dyn Fn(LocalRank) -> bool + Send + Sync>;
 
 /// Writes the lease file, or leaves it with no lease. It may block. Returns false if an earlier lease may be left.
 pub type WriteLease = Arc<dyn Fn(Lease) -> bool + Send + Sync>;

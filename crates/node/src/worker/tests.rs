@@ -86,7 +86,12 @@ impl Stage {
             memory: Memory { bytes: 1 << 33 },
             fresh_store_identity: 7,
             trust_hashes_for: ms(5000),
-            trainer_files: TrainerFiles { data, lease, write_lease: Arc::new(|_| true) },
+            trainer_files: TrainerFiles {
+                data,
+                lease,
+                write_lease: Arc::new(|_| true),
+                has_had_a_slice: Arc::new(|_| false),
+            },
             age_of: |_| Time::ZERO,
         };
         adjust(&mut config);
@@ -599,7 +604,14 @@ impl Stage {
     }
 
     fn in_epoch_8(disk: &MemoryDisk) -> Self {
-        let mut stage = Self::start(disk, |_| false).unwrap();
+        Self::in_epoch_8_beside(disk, None)
+    }
+
+    /// The process of that rank was handed a slice before, and lives.
+    fn in_epoch_8_beside(disk: &MemoryDisk, marked: Option<LocalRank>) -> Self {
+        let is_marked = Arc::new(move |rank| Some(rank) == marked);
+        let mut stage =
+            Self::start_with(disk, |_| false, |it| it.trainer_files.has_had_a_slice = is_marked).unwrap();
         stage.welcome();
         stage.release_epoch_8();
         stage
@@ -746,12 +758,22 @@ fn after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak() {
 }
 
 #[test]
-#[ignore = "a known issue"]
+fn after_a_wipe_a_new_rank_does_not_wait_for_a_leftover_of_another_job() {
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, other] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8_beside(&disk_with_the_corpus(), Some(other));
+    stage.say(LinkId(1001), &Request::Holding(Holding { rank: other, lease: holding.lease ^ 1, ..holding }));
+    stage.ask_as(TRAINER, new, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))));
+}
+
+#[test]
 fn after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused() {
     const SLOW: LinkId = LinkId(1001);
     let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
     let [new, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
-    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    let mut stage = Stage::in_epoch_8_beside(&disk_with_the_corpus(), Some(slow));
     stage.ask_as(TRAINER, new, 8);
     (0..10).for_each(|_| stage.order(Order::Alive));
     stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));

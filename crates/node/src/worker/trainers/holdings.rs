@@ -21,6 +21,8 @@ const SPEAK_WITHIN: Duration = ms(1000);
 pub struct Holdings {
     /// By serial, until the worker knows as much itself.
     claims: BTreeMap<(u64, Lease), Claim>,
+    /// Whatever their word was worth, as (ranks, rank).
+    heard: BTreeSet<(u16, u16)>,
     all_have_spoken_at: Option<Time>,
 }
 
@@ -34,20 +36,30 @@ struct Claim {
 
 impl Holdings {
     pub fn add(&mut self, Holding { rank, lease, release, has_left }: Holding) {
+        self.heard.insert((rank.of, rank.index));
         let (holders, left) = Default::default();
         let claim = self.claims.entry((release.serial, lease)).or_insert(Claim { release, holders, left });
         _ = if has_left { claim.left.insert((rank.of, rank.index)) } else { claim.holders.insert(rank.of) };
     }
 
     /// Returns whether the ranks that ask must wait for another, which may still read an earlier slice than the last.
-    pub fn tell(&mut self, now: Time, asking: &[LocalRank], state: &mut EpochState) -> bool {
+    pub fn tell(
+        &mut self,
+        now: Time,
+        asking: &[LocalRank],
+        has_had_a_slice: &dyn Fn(LocalRank) -> bool,
+        state: &mut EpochState,
+    ) -> bool {
         let is_early = now < *self.all_have_spoken_at.get_or_insert(now + SPEAK_WITHIN);
         let is_past = |release: &Release| {
             release.serial < state.job.serial() || state.job.release.as_ref() == Some(release)
         };
         let latest = self.of_this_job(state).rfind(|(_, it)| is_past(&it.release)).map(|(key, _)| key);
         let Some(Claim { release, holders, left }) = latest.map(|key| &self.claims[&key]) else {
-            return state.is_unsure() && is_early && !asking.is_empty() && !are_all(&BTreeSet::new(), asking);
+            return state.is_unsure()
+                && !asking.is_empty()
+                && !are_all(&BTreeSet::new(), asking)
+                && (is_early || self.unheard_beside(asking).any(has_had_a_slice));
         };
         let have_all_left = !state.knows_its_readers() && holders.is_empty() && are_all(left, &[]);
         state.rule_out_slices_before(release.serial.saturating_add(have_all_left.into()));
@@ -74,6 +86,13 @@ impl Holdings {
         let settled = self.claims.extract_if(.., |&(serial, _), _| is_settled(serial));
         let current = settled.filter(|((_, lease), _)| state.leased().is_some_and(|it| it.1 == *lease));
         current.flat_map(|(_, claim)| claim.holders).collect()
+    }
+
+    /// The other ranks of those that ask, if they have said nothing.
+    fn unheard_beside(&self, asking: &[LocalRank]) -> impl Iterator<Item = LocalRank> {
+        let counts = BTreeSet::from_iter(asking.iter().map(|rank| rank.of));
+        let ranks = counts.into_iter().flat_map(|of| (0..of).map(move |index| LocalRank { index, of }));
+        ranks.filter(|rank| !asking.contains(rank) && !self.heard.contains(&(rank.of, rank.index)))
     }
 
     fn of_this_job(&self, state: &EpochState) -> std::vec::IntoIter<((u64, Lease), &Claim)> {

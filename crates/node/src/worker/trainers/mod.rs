@@ -363,7 +363,7 @@ impl TrainerSessions {
         let lease_was = state.leased().map(|(_, lease)| lease);
         let rank = |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
         let asking = Vec::from_iter(self.waiters.values().filter_map(rank));
-        self.awaits_a_rank = self.holdings.tell(now, &asking, state);
+        self.awaits_a_rank = self.holdings.tell(now, &asking, &*self.files.has_had_a_slice, state);
         self.settle_asks(now, state);
         self.note_readers(now, state);
         if self.barrier.all_have_asked() {
