@@ -1,5 +1,6 @@
 """A launch by `reshuffle run` is the operator's act: its machines are the membership, whatever was before."""
 
+import contextlib
 import json
 import os
 import re
@@ -15,7 +16,7 @@ import pytest
 import record_elastic
 from cluster import free_port, wait_until
 from etcd_server import Etcd
-from launches import assert_refused_by_all, finish, train, write_as_the_first_release
+from launches import assert_refused_by_all, family, finish, train, write_as_the_first_release
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -135,6 +136,26 @@ def test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_ru
     assert [figures["epoch"] for figures in second[0].status()["epochs"]] == [0, 1, 2]
 
 
+def held_signals(status):
+    mask = int(status.read_text().split("SigBlk:")[1].split()[0], 16)
+    return {number for number in signal.Signals if mask >> (number - 1) & 1}
+
+
+def test_no_thread_that_a_start_over_ends_can_take_a_signal_with_it(site, corpus, etcd):
+    train(machines := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    for machine in machines:
+        main, *children = family(machine.process.pid)
+        for thread in Path(f"/proc/{main}/task").iterdir():
+            # Some live only for one question.
+            with contextlib.suppress(OSError):
+                held = held_signals(thread / "status")
+                has_ended = "Threads:\t0" in (thread / "status").read_text()
+                assert thread.name == str(main) or has_ended or {signal.SIGTERM, signal.SIGUSR1} <= held
+        # A process holds all signals for a moment as it starts a thread.
+        statuses = [Path(f"/proc/{pid}/status") for pid in (main, *children)]
+        wait_until(lambda all=statuses: not any(map(held_signals, all)), "no process holds a signal")
+
+
 def test_with_etcd_a_trial_waits_for_the_job_and_does_not_stop_it(site, corpus, etcd):
     train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
     site.new_port()
@@ -185,6 +206,21 @@ def test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_th
     assert ask("c").returncode == 0
 
 
+def test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_has_left(
+    site, corpus, etcd, tmp_path
+):
+    *others, left = job = site.launch("abc", "--etcd", etcd.url)
+    train(job, 0, corpus)
+    left.cut_power()
+    site.new_port()
+    copy = shutil.copytree(tmp_path / "corpus", tmp_path / "copy")
+    flags = ["--etcd", etcd.url, "--launch-timeout", "15s"]
+    trial = site.launch("dc", *flags, command=["true"], RESHUFFLE_CORPUS=copy)
+    assert [machine.exit_code() for machine in trial] == [2, 2]
+    assert not any("this machine is" in machine.log.read_text() for machine in trial)
+    assert [machine.process.poll() for machine in others] == [None, None]
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):
@@ -206,6 +242,15 @@ def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stop
         machine.process.terminate()
         machine.exit_code()
     assert_the_next_experiment_runs(site, "ab", *flags)
+
+
+def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_masters_were_killed(site, corpus, etcd):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--masters", 2, "--senders", 2]
+    train(job := site.launch("abc", *flags), 0, corpus)
+    for machine in job:
+        machine.cut_power()
+    [experiment] = site.launch("b", *flags, "--seed", 7, command=["true"])
+    assert experiment.exit_code() == 0
 
 
 @pytest.mark.parametrize("written_by", ["the first release", "a later launch"])
@@ -502,6 +547,34 @@ def test_a_minority_of_an_earlier_launch_is_waited_for_if_it_can_take_machines_i
     leave_one_machine_running(site, corpus, "bc")
     later = site.launch("bc", "--launch-timeout", "10s", command=["true"])
     assert_refused_by_all(later, "an earlier launch of this job to end")
+
+
+@pytest.mark.parametrize("hosts", ["site", "network"])
+def test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers(
+    request, corpus, hosts
+):
+    hosts = request.getfixturevalue(hosts)
+    head, *moved = first = hosts.launch("abc", "--masters", 3, "--senders", 3)
+    train(first, 0, corpus)
+    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    for machine in moved:
+        machine.cut_power()
+    request.getfixturevalue("site").new_port()
+    later = hosts.launch("bc", "--launch-timeout", "20s", command=["true"])
+    assert_refused_by_all(later, "which is silent")
+
+
+def test_a_master_that_may_be_restarting_does_not_pass_for_a_lost_head(site, corpus):
+    head, *moved = first = site.launch("abc", "--masters", 3, "--senders", 3)
+    train(first, 0, corpus)
+    head.process.send_signal(signal.SIGSTOP)
+    os.kill(head.nodes()["master"], signal.SIGKILL)
+    for machine in moved:
+        machine.cut_power()
+    site.new_port()
+    began = time.monotonic()
+    site.launch("bc")[0].await_line("this machine is")
+    assert time.monotonic() - began > 5, "`run` may take 5 s to start a master again"
 
 
 def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):

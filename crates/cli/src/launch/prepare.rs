@@ -21,6 +21,7 @@ use reshuffle_wire::{
 use super::{
     Launch,
     earlier::{Earlier, Stranger},
+    keeper::Signals,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -73,7 +74,7 @@ impl Launch {
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
-                    .free_name(name, &etcd, start.job)
+                    .free_name(name, &etcd, start.job, &mut found.earlier)
                     .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
@@ -94,14 +95,20 @@ impl Launch {
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
     /// there too, if this machine knows that its launch is over.
-    fn free_name(&self, name: &str, etcd: &Etcd, job: Job) -> Result<Option<String>, String> {
+    fn free_name(
+        &self,
+        name: &str,
+        etcd: &Etcd,
+        job: Job,
+        earlier: &mut Earlier,
+    ) -> Result<Option<String>, String> {
         let other = etcd.record()?.map(|record| record.state).filter(|state| state.spec.id() != job.id);
         let Some(other) = other else { return Ok(None) };
-        // A launch that has no leader may still run, so that alone is no reason.
+        let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
         let has_ended_here = |last: &LastLaunch| {
-            (last.job.id, last.id) == (other.spec.id(), other.roster.launch.id)
-                && last.has_etcd
-                && !last.may_go_on
+            last.job.id == other.spec.id()
+                && (last.id == writer || last.follows.contains(&writer))
+                && earlier.is_over(self, last, has_leader)
         };
         let is_free = self.folder.last_launch().is_some_and(has_ended_here) && etcd.delete_record()?;
         Ok((!is_free).then(|| {
@@ -117,8 +124,7 @@ impl Launch {
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
-        let last =
-            self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()));
+        let last = self.launch_to_rule_out();
         let mut to_prepare = None;
         loop {
             match meeting.attendee.next() {
@@ -128,7 +134,7 @@ impl Launch {
                     (awaited, to_prepare) = (Some(line + self.note_on_loopback(meeting)), None)
                 }
                 Some(FromHead::Prepare(preparation)) => {
-                    found.earlier.set_doubt(preparation.is_last_launch_in_doubt);
+                    found.earlier.set_outlook(preparation.outlook);
                     to_prepare = Some(preparation);
                 }
                 Some(_) => {}
@@ -163,6 +169,11 @@ impl Launch {
         }
     }
 
+    /// The last launch, if this line may be of its job. Only those that read the corpus know before the start.
+    pub(super) fn launch_to_rule_out(&self) -> Option<&LastLaunch> {
+        self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()))
+    }
+
     fn note_on_loopback(&self, meeting: &Meeting) -> &'static str {
         match meeting.head.is_some() && self.stays_local(meeting.attendee.head().ip()) {
             true => " (the head listens only on loopback; other machines need --credentials)",
@@ -188,7 +199,7 @@ impl Launch {
         let is_new = found.manifest.is_none();
         if is_new && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
-            found.indexing = Some(thread::spawn(move || launch.index(&roles)));
+            found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(move || launch.index(&roles))));
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
@@ -224,19 +235,23 @@ impl Launch {
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
             let etcd = self.args.etcd_of(job.id)?;
-            let (leader, record) = match etcd.at_any_member(|it| Ok((it.leading_launch()?, it.record()?))) {
-                Ok(found) => found,
-                Err(line) => {
-                    found.stranger.note_outage();
-                    return Ok(Progress::Awaits(format!("etcd; {line}")));
-                }
-            };
             let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
-            let has_the_record = record.as_ref().is_some_and(|it| is_strange(it.state.roster.launch.id));
-            if let Some(line) = found.stranger.objection(leader.is_some_and(is_strange), has_the_record) {
+            let stranger = std::mem::take(&mut found.stranger);
+            let objection = etcd.at_any_member(Etcd::record).and_then(|record| {
+                let state = record.map(|it| it.state).filter(|state| state.spec.id() == job.id);
+                recorded = state.as_ref().and_then(|state| Recorded::of(state, *machines));
+                // While etcd is away every job loses its leader, so what was seen before an outage does not count.
+                found.stranger = stranger;
+                found.stranger.objection(
+                    self,
+                    &etcd,
+                    state.map(|it| (job.id, it.roster.launch.id)),
+                    is_strange,
+                )
+            });
+            if let Some(line) = objection.unwrap_or_else(|line| Some(format!("etcd; {line}"))) {
                 return Ok(Progress::Awaits(line));
             }
-            recorded = record.and_then(|it| Recorded::of(&it.state, job, *machines));
         }
         Ok(Progress::Reached(Stage::Prepared {
             job,
@@ -373,10 +388,10 @@ impl Launch {
 }
 
 impl Recorded {
-    fn of(state: &JobState, job: Job, machines: usize) -> Option<Self> {
+    fn of(state: &JobState, machines: usize) -> Option<Self> {
         let released = state.release.as_ref().map(|release| &release.members);
         let members =
             released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;
-        (state.spec.id() == job.id).then(|| Self { launch: state.roster.launch.id, members: members.clone() })
+        Some(Self { launch: state.roster.launch.id, members: members.clone() })
     }
 }

@@ -148,14 +148,14 @@ impl Head {
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        let in_doubt = assignment::launches_in_doubt(&arrivals);
+        let outlooks = assignment::outlooks(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
-            let is_last_launch_in_doubt =
-                caller.arrival.last.as_ref().is_some_and(|last| in_doubt.contains(&last.id));
+            let outlook = caller.arrival.last.as_ref().map(|last| outlooks[&last.id]).unwrap_or_default();
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
-            let remembered = reported.iter().filter_map(|it| it.last.as_ref());
+            let remembered =
+                reported.iter().filter_map(|it| it.last.as_ref().filter(|_| it.answers_for_last));
             let known_launches =
                 remembered.flat_map(|last| last.follows.iter().chain([&last.id])).copied().collect();
             answers.push((
@@ -167,7 +167,7 @@ impl Head {
                     round,
                     disks,
                     known_launches,
-                    is_last_launch_in_doubt,
+                    outlook,
                 }),
             ));
         }
@@ -279,6 +279,7 @@ fn participants(
             worker,
             address,
             roles,
+            is_head: arrival.incarnation == head,
             succeeds_another: false,
         };
         Participant::new(now, arrival, start)
