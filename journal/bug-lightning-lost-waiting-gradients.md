@@ -12,8 +12,9 @@ Behind a wrapper the Trainer's pass was taken for a peek, and ended with those b
 
 Another found that a resume validated once more, at that index, which made `EarlyStopping` end a run too soon. No validation now follows a leading batch. And none leads if its gradients were dropped, as Lightning does before it validates.
 
-**Still open.** A module with no step in a whole epoch may be accumulating, or may change its weights itself. It is taken for the first in mid-epoch, and for the second at the end.
-And with `check_val_every_n_epoch=None` Lightning validates by its total of batches, so those that a resume reads again move every later validation. No fix has been tried for that.
+[The weights now tell](bug-lightning-took-no-step.md) a module that accumulates through a whole epoch from one that changes them itself.
+
+**Still open.** With `check_val_every_n_epoch=None` Lightning validates by its total of batches, so those that a resume reads again move every later validation. No fix has been tried for that.
 
 **Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. Lightning's total of batches counts them twice, as it does any that a resume reads again. The resume fetches the earlier epoch again.
 

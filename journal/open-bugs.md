@@ -12,7 +12,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
 | `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
 | `test_a_loop_may_join_batches_that_a_wrapper_has_copied` | The last copy is made after the loader's look, so the loop [seems to have only earlier batches](bug-wrappers-that-were-misjudged.md), as under a prefetcher. |
-| `test_lightning_follows_updates_by_hand_beside_an_optimizer`, `test_lightning_may_accumulate_by_hand_through_a_whole_epoch` | [Neither takes a step](bug-lightning-lost-waiting-gradients.md), and they need opposite answers. |
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |

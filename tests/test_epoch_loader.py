@@ -1710,5 +1710,58 @@ def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts)
             self.manual_backward(self.model(**batch)["loss"])
             positions.append(samples_before(self.trainer.train_dataloader))
 
-    make_trainer(limit_train_batches=2).fit(ByHand(), make_data())
+    # A validation would drop the gradients.
+    make_trainer(limit_train_batches=2, limit_val_batches=0).fit(ByHand(), make_data())
     assert positions == [0] * 4
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("every", [1, 3, 9])
+@pytest.mark.parametrize("way", ["optimizer", "by hand", "by hand, clearing late"])
+def test_lightning_resumes_however_seldom_and_in_whatever_way_the_weights_change(
+    open_dataset, tmp_path, way, every
+):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.steps, self.average = (torch.nn.Parameter(torch.zeros(101)) for _ in range(2))
+            self.is_stale = False
+
+        def training_step(self, batch):
+            if self.is_stale:
+                self.zero_grad()
+            self.manual_backward(-self.steps[batch["x"]].sum())
+            self.average.data += 1
+            number = 4 * self.current_epoch + self.trainer.fit_loop.epoch_loop.batch_idx + 1
+            self.is_stale = number % every == 0 or number == 12
+            if self.is_stale and way == "optimizer":
+                self.optimizers().step()
+            elif self.is_stale:
+                self.steps.data -= self.steps.grad
+            if self.is_stale and "late" not in way:
+                self.zero_grad()
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.ckpt_path is None:
+                self.trainer.save_checkpoint(tmp_path / f"{len(list(tmp_path.glob('*.ckpt')))}.ckpt")
+
+        def on_train_epoch_end(self):
+            self.on_train_batch_end()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def fit(checkpoint=None):
+        trainer, module = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=3), ByHand()
+        trainer.fit(module, DataModule(DataLoader(open_dataset(), 30)), ckpt_path=checkpoint)
+        return module.steps.tolist()
+
+    assert fit() == [3] * 101
+    for checkpoint in tmp_path.glob("*.ckpt"):
+        assert fit(checkpoint) == [3] * 101, checkpoint.name

@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._loader import calls_on, modules_at_work
 from reshuffle.torch._readers import Position
-from reshuffle.torch._steps import count_steps, step_watch
+from reshuffle.torch._steps import UpdatesByHand, count_steps, step_watch
 
 __all__ = ["DataModule"]
 
@@ -242,7 +242,7 @@ class _TrainerLoader(EpochLoader):
         self.trainer = trainer
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
-        self._thread = threading.get_ident()
+        self._thread, self._by_hand = threading.get_ident(), UpdatesByHand()
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
@@ -275,9 +275,12 @@ class _TrainerLoader(EpochLoader):
             return trainer.global_step
         # A module that steps by hand may pass Lightning's count by, or change its weights with no optimizer.
         steps = count_steps()
-        if steps is None or all(isinstance(it, _MockOptimizer) for it in trainer.optimizers):
+        if steps is None or not self._has_optimizer():
             return int(trainer.fit_loop.epoch_loop.batch_progress.state_dict()["total"]["processed"])
-        return trainer.global_step + steps
+        return trainer.global_step + steps + self._by_hand.count()
+
+    def _has_optimizer(self) -> bool:
+        return not all(isinstance(it, _MockOptimizer) for it in self.trainer.optimizers)
 
     def _is_read_by_the_loop(self) -> bool:
         """Also through a wrapper, on whose thread the Trainer's waits for the first batch."""
@@ -299,10 +302,11 @@ class _TrainerLoader(EpochLoader):
             return False
         batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
         is_through = self._pass is not None and batches >= trainer.num_training_batches
-        # One that has taken no step in the whole epoch may change its weights itself.
-        at = self._position()
-        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == self._start.epoch
-        if not (is_through and has_stepped and work.passes > work.passes_at_step):
+        at, epoch = self._position(), self._start.epoch
+        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == epoch
+        # One that has taken no step in the whole epoch may change its weights in a way that does not show.
+        is_behind = has_stepped or (self._by_hand.has_seen_all and at.epoch + at.is_over <= epoch)
+        if not (is_through and is_behind and work.passes > work.passes_at_step):
             return False
         # Before a validation Lightning drops them for good. Those that a new fit drops are to be made again.
         is_new_fit = trainer.fit_loop._combined_loader is None
@@ -335,6 +339,8 @@ class _TrainerLoader(EpochLoader):
             self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
         self.has_trained, self._thread = True, threading.get_ident()
+        if not self.trainer.lightning_module.automatic_optimization and self._has_optimizer():
+            self._by_hand.watch()
         if waiting:
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:

@@ -181,6 +181,51 @@ class FirstStep:
         return {(id(it), it._version) for it in gradients if it is not None}
 
 
+class UpdatesByHand:
+    """Counts the changes to the trained weights that follow a backward pass, until an optimizer steps."""
+
+    def __init__(self) -> None:
+        self._count = 0
+        self._trained: list[weakref.ref[Any]] | None = None
+        self._weights: dict[object, torch.Tensor] = {}
+        self._has_missed_one = False
+
+    def watch(self) -> None:
+        """Goes on, or after a step begins anew with the weights that the next backward pass reaches."""
+        with WORK_LOCK:
+            self._trained, self._has_missed_one = self._trained if self._weights else None, False
+            step_watch().observers.add(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return UpdatesByHand, ()
+
+    @property
+    def has_seen_all(self) -> bool:
+        """Whether the weights are known not to have changed since the last update that was counted."""
+        return bool(self._weights) and not self._has_missed_one
+
+    def see_work(self, losses: Iterable[Any] | None) -> None:
+        if losses is None:
+            if self._trained:
+                self._weights = {}
+                step_watch().observers.discard(self)
+            return
+        self._trained = self._trained or [weakref.ref(it) for it in _leaves(losses)]
+        # A forward pass may write to its weights too, as an embedding with `max_norm` does.
+        self._has_missed_one |= self._have_changed()
+
+    def count(self) -> int:
+        if self._weights:
+            self._count += self._have_changed()
+        return self._count
+
+    @uncompiled
+    def _have_changed(self) -> bool:
+        trained = (weights for it in self._trained or () if (weights := it()) is not None)
+        before, self._weights = self._weights, _weights(trained)
+        return _differ(before, self._weights)
+
+
 def _leaves(losses: Iterable[Any]) -> list[Any]:
     nodes = [node for it in losses if (node := getattr(it, "grad_fn", None)) is not None]
     seen = set(nodes)
