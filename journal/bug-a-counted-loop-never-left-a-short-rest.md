@@ -17,10 +17,6 @@ But it comes before the loop. So when a resumed loop starts at `next_epoch`, ear
 
 ## Still open
 
-Case: `counted_loop_after_waiting_gradients`. A loop takes `len(loader)` batches in each epoch, and saves at an epoch's end while two batches' gradients wait for the next. The checkpoint has no gradients, so two more batches are left than the resumed loop will ask for. No order of batches can mend that.
-
-Nor is there a safe place to raise. Until its count runs out, the loop makes the calls of one that reads to the end. Then it makes those of one that stops an epoch early on purpose, and in the last epoch it makes no more at all.
-
 A tester of the fix for warm-ups found two more. No fix has been tried for either.
 If anything opens a pass between the warm-up and the loop, the loader moves on to the next epoch, and to forget the warm-up does not bring it back. That is older than the fix.
 The other came with it: a program that really trains on the rest before its loop, with no step yet, has that pass forgotten too, and trains on it again.

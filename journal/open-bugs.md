@@ -15,7 +15,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
-| `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | The loop [asks for fewer batches than are left](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
+| `test_a_resumed_loop_may_count_down_from_the_loaders_length` | The same call [may be for a schedule](bug-a-last-step-never-came.md#still-open), which needs a whole epoch's length. |
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
 | `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |

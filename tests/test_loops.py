@@ -766,6 +766,121 @@ def test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they(d
     assert list(program(resumed_with_waiting_batches(dataset))) == [2 + 13]
 
 
+def by_its_index(loader, train):
+    for i, batch in enumerate(loader):
+        train(batch, i + 1 == len(loader))
+
+
+def by_a_name(loader, train):
+    last = len(loader) - 1
+    assert len(loader) == 13
+    for i, batch in enumerate(loader):
+        train(batch, i >= last)
+
+
+def behind_a_bar(loader, train):
+    bar = tqdm(loader, disable=True)
+    for number, batch in enumerate(bar, start=1):
+        train(batch, len(loader) == number)
+
+
+class Prefetching:
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __len__(self):
+        return len(self.loader)
+
+    def __iter__(self):
+        return fetch_ahead(self.loader, 1)
+
+
+def behind_a_wrapper(loader, train):
+    by_its_index(Prefetching(loader), train)
+
+
+def by_a_range(loader, train):
+    batches = iter(loader)
+    for i in range(len(loader)):
+        train(next(batches), i == len(loader) - 1)
+
+
+def from_where_it_resumed(loader, train):
+    for i, batch in enumerate(loader, len(loader) - loader.next_pass_length()):
+        train(batch, i + 1 == len(loader))
+
+
+def adding_where_it_resumed(loader, train):
+    done = len(loader) - loader.next_pass_length()
+    for i, batch in enumerate(loader):
+        train(batch, i + done + 1 == len(loader))
+
+
+def moving_its_index(loader, train):
+    done = len(loader) - loader.next_pass_length()
+    for i, batch in enumerate(loader):
+        i += done
+        train(batch, i + 1 == len(loader))
+
+
+def skipping_turns(loader, train):
+    done = len(loader) - loader.next_pass_length()
+    batches = iter(loader)
+    for i in range(len(loader)):
+        if i >= done:
+            train(next(batches), i == len(loader) - 1)
+
+
+def by_a_count_of_its_own(loader, train):
+    left = len(loader)
+    for batch in loader:
+        left -= 1
+        train(batch, left == 0)
+
+
+def expect_a_last_step(dataset, epoch):
+    """The loop steps on every fourth batch and on the last, and drops what is left. It resumes in epoch 0."""
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for batch in islice(loop.loader, 4):
+        plain(loop, batch, 0)
+    loop.loader.load_state_dict(loop.loader.state_dict())
+
+    def train(batch, is_last):
+        loop.loss(batch).backward()
+        if is_last or len(loop.waiting) == 4 * BATCH:
+            loop.step()
+
+    for _ in range(loop.loader.next_epoch, EPOCHS):
+        epoch(loop.loader, train)
+        loop.waiting.clear()
+    assert len(loop.trained) == EPOCHS * SAMPLES
+
+
+@pytest.mark.parametrize(
+    "epoch",
+    [
+        *(by_its_index, by_a_name, behind_a_bar, behind_a_wrapper, by_a_range),
+        *(from_where_it_resumed, adding_where_it_resumed, moving_its_index, skipping_turns),
+    ],
+)
+def test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length(dataset, epoch):
+    expect_a_last_step(dataset, epoch)
+
+
+def test_a_resumed_loop_may_count_down_from_the_loaders_length(dataset):
+    expect_a_last_step(dataset, by_a_count_of_its_own)
+
+
+def test_a_length_that_serves_all_epochs_is_a_whole_ones(dataset):
+    loader = resumed_with_waiting_batches(dataset)
+    length, ends = len(loader), []
+    for _ in range(loader.next_epoch, EPOCHS):
+        for number, _ in enumerate(loader, 1):
+            if number == length:
+                ends.append(number)
+    assert ends == [13]
+
+
 def test_an_update_by_hand_may_change_a_single_weight(dataset):
     loop, model = Loop(EpochLoader(DataLoader(dataset, BATCH))), torch.nn.Embedding(1000, 1)
     optimizer = torch.optim.SGD(model.parameters())

@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass
 from itertools import islice
 from typing import Any
 
+import torch
 from torch.utils.data import DataLoader, SequentialSampler
 from torch.utils.weak import WeakIdKeyDictionary
 
@@ -19,7 +20,8 @@ from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer
+from reshuffle.torch._length import PassLoop, loop_that_ends_by_length
+from reshuffle.torch._loader import Consumer, callers, current_consumer
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
@@ -62,6 +64,9 @@ class EpochLoader:
         # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
         self._is_read_for_training: Callable[[], bool] | None = None
         self._first: _FirstBatches | None = None
+        # The length of the latest pass that each line of the program began.
+        self._lengths: dict[tuple[str, int], int] = {}
+        self._counted_by: PassLoop | None = None
 
     @property
     def next_epoch(self) -> int:
@@ -80,8 +85,19 @@ class EpochLoader:
         self.set_epoch(epoch)
 
     def __len__(self) -> int:
-        """The batches in a whole epoch, also when a resume leaves fewer."""
-        return self._length
+        """The batches in a whole epoch, also when a resume leaves fewer.
+
+        Only a loop that finds its last batch by this number, counting from its first, gets that of its pass.
+        """
+        if self._is_led or torch.compiler.is_compiling() or not (loop := loop_that_ends_by_length()):
+            return self._length
+        if loop.has_begun:
+            lengths = (self._lengths.get((loop.file, line)) for line in loop.header)
+            return next(filter(None, lengths), self._length)
+        length = self.next_pass_length() if self._loaded else self._length
+        if loop.lines:
+            self._counted_by, self._lengths[loop.file, loop.header.start] = loop, length
+        return length
 
     def set_epoch(self, epoch: int) -> None:
         """Makes the next pass read this epoch. Needed only to jump, or after a pass that stopped early.
@@ -108,11 +124,10 @@ class EpochLoader:
     def next_pass_length(self) -> int:
         """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
         self._undo_peek_beyond()
-        whole = self._most_batches() or len(self)
         current = self._open()
         current.is_counted = True
         self._provide_for_peeks(current)
-        return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
+        return self._length_from(current)
 
     def __iter__(self) -> Iterator[Any]:
         return Batches(self._next_pass())
@@ -121,7 +136,10 @@ class EpochLoader:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         self._undo_peek_beyond()
         self._move_past_finished(current_consumer())
-        epoch = self._next_epoch()
+        epoch, length = self._next_epoch(), self._length_from(self._open())
+        self._lengths |= {(it.f_code.co_filename, it.f_lineno): length for it in callers()}
+        if self._counted_by and not self._counted_by.is_running():
+            self._counted_by = None
         yield from self._rest_of_epoch()
         # Batches that had had no step lead the pass of the epoch that the loop had come to.
         while epoch < self._loop_epoch:
@@ -170,7 +188,7 @@ class EpochLoader:
                 "save dataset.state_dict(consumed=N) in place of the loader's state"
             )
         if (epoch := self._readers.epoch_in_use()) is None:
-            epoch = self._start.epoch + (self._pass is not None and self._readers.has_been_left(self._pass))
+            epoch = self._start.epoch + self._has_left_its_pass()
         return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -214,6 +232,14 @@ class EpochLoader:
     def _most_batches(self) -> int | None:
         """After how many batches a whole epoch ends, if that is early."""
         return None
+
+    def _length_from(self, current: Pass) -> int:
+        whole = self._most_batches() or self._length
+        return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
+
+    def _has_left_its_pass(self) -> bool:
+        is_counted_out = self._counted_by is not None and not self._counted_by.is_running()
+        return self._pass is not None and self._readers.has_been_left(self._pass, is_counted_out)
 
     def _next_epoch(self) -> int:
         self._catch_up()

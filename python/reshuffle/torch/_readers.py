@@ -285,10 +285,14 @@ class Readers:
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
 
-    def has_been_left(self, over: Pass) -> bool:
-        """Whether the loop has finished the pass, and is not still at its last batch."""
+    def has_been_left(self, over: Pass, is_counted_out: bool) -> bool:
+        """Whether the loop has finished the pass, and is not still at its last batch.
+
+        One that `is_counted_out` has ended, though it may have left its iterator open.
+        """
         at_last_batch = (it for it in self._of(over) if it.taken == len(over.turns) and not it.has_run_out)
-        return self.has_finished(over) and not any(it.is_open or it.was_cut_short() for it in at_last_batch)
+        is_at_it = any((it.is_open and not is_counted_out) or it.was_cut_short() for it in at_last_batch)
+        return self.has_finished(over) and not is_at_it
 
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))
