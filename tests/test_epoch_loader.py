@@ -3,6 +3,7 @@
 Another batch size stands in for another number of machines: both change how many batches an epoch has.
 """
 
+import gc
 import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
@@ -330,6 +331,17 @@ def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_datas
     for batch in islice(loader, 2):
         model(**batch)["loss"].backward()
     assert rest_after(loader.state_dict(), open_dataset) == order
+
+
+def test_an_optimizer_is_found_though_the_collector_is_frozen(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    gc.freeze()
+    try:
+        for batch in islice(loader, 5):
+            loop.backward(batch)
+        assert samples_before(loader) == 0
+    finally:
+        gc.unfreeze()
 
 
 def test_a_position_from_before_the_first_gradient_leaves_out_its_batch(open_dataset, order):

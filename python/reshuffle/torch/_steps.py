@@ -13,9 +13,10 @@ from typing import Any, NamedTuple, Protocol
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
-from reshuffle.torch._loader import is_called_from
+from reshuffle.torch._loader import callers, is_called_from
 from reshuffle.torch._private import call_before_backward, has_dispatch_mode, is_in_backward, uncompiled
 from reshuffle.torch._shared import Shared
+from reshuffle.torch._variables import parts_of, variables_of
 
 INTEGERS_BY_SIZE = {2: torch.int16, 4: torch.int32, 8: torch.int64}
 
@@ -131,7 +132,8 @@ class FirstStep:
         classes = [Optimizer]
         for kind in classes:
             classes += kind.__subclasses__()
-        optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
+        found = gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
+        optimizers = {id(it): it for it in found if issubclass(type(it), Optimizer)}.values()
         self._optimizers = [weakref.ref(it) for it in optimizers]
         self._before = self._gradients()
         self._trained: list[weakref.ref[Any]] | None = None
@@ -224,6 +226,12 @@ class UpdatesByHand:
         trained = (weights for it in self._trained or () if (weights := it()) is not None)
         before, self._weights = self._weights, _weights(trained)
         return _differ(before, self._weights)
+
+
+def _held_by_callers() -> list[Any]:
+    """For what the garbage collector does not search, after `gc.freeze`."""
+    scopes = (scope for it in callers() for scope in (variables_of(it), dict(it.f_globals)))
+    return [it for scope in scopes for it in parts_of(scope.values())]
 
 
 def _leaves(losses: Iterable[Any]) -> list[Any]:
