@@ -1691,6 +1691,46 @@ def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("package", ["lightning", "pytorch_lightning"])
+@pytest.mark.parametrize("reads_length_early", [False, True])
+def test_lightning_may_be_given_an_epoch_loader(open_dataset, order, tmp_path, package, reads_length_early):
+    lightning, saved = pytest.importorskip(package), {}
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = Model()
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.ckpt_path is None:
+                saved[path := tmp_path / f"{len(saved)}.ckpt"] = len(self.model.trained_on)
+                self.trainer.save_checkpoint(path)
+
+        def on_train_epoch_end(self):
+            self.on_train_batch_end()
+
+        def configure_optimizers(self):
+            assert not reads_length_early or self.trainer.estimated_stepping_batches
+            return torch.optim.SGD(self.parameters())
+
+    def fit(checkpoint=None):
+        trainer, module = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=EPOCHS), Module()
+        trainer.fit(module, EpochLoader(DataLoader(open_dataset(), 40)), ckpt_path=checkpoint)
+        return module.model.trained_on
+
+    assert fit() == order
+    for checkpoint, trained in saved.items():
+        if reads_length_early and trained % 101:
+            with pytest.raises(reshuffle.StateMismatch, match="DataModule"):
+                fit(checkpoint)
+        else:
+            assert fit(checkpoint) == order[trained:], checkpoint.name
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
     positions = []

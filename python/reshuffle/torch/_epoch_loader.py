@@ -27,6 +27,7 @@ from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
 from reshuffle.torch._source import is_start_of_a_loop
 from reshuffle.torch._steps import last_optimizer
+from reshuffle.torch._stock_lightning import Resume, current_resume
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
 _trained_on_first_epoch: Any = WeakIdKeyDictionary()
@@ -64,6 +65,7 @@ class EpochLoader:
         # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
         self._is_read_for_training: Callable[[], bool] | None = None
         self._first: _FirstBatches | None = None
+        self._has_met_lightning = False
         # The length of the latest pass that each line of the program began.
         self._lengths: dict[tuple[str, int], int] = {}
         self._counted_by: PassLoop | None = None
@@ -136,6 +138,8 @@ class EpochLoader:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         self._undo_peek_beyond()
         self._move_past_finished(current_consumer())
+        if not (self._is_led or self._has_met_lightning) and (resume := current_resume()):
+            self._meet(resume)
         epoch, length = self._next_epoch(), self._length_from(self._open())
         self._lengths |= {(it.f_code.co_filename, it.f_lineno): length for it in callers()}
         if self._counted_by and not self._counted_by.is_running():
@@ -147,6 +151,16 @@ class EpochLoader:
             if self._start.epoch != (epoch := epoch + 1):
                 return
             yield from self._rest_of_epoch()
+
+    def _meet(self, resume: Resume) -> None:
+        """Lightning names no epoch to this loader, and loads its state only now and then."""
+        is_untold = self._loaded is None and self._start == self._edge(0)
+        if is_untold and not resume.batches and resume.epoch_batches <= self._length:
+            self.set_epoch(resume.epoch)
+        rest = self._length_from(self._open())
+        if self.dataset._checks:
+            resume.check(self._start.epoch, rest, self._length)
+        self._has_met_lightning = True
 
     def _rest_of_epoch(self) -> Iterator[Any]:
         current = self._open()
