@@ -147,6 +147,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
+- [Lightning validated early after a resume](bug-lightning-validated-early.md)
 - [Lightning resumed a bare `EpochLoader` at epoch 0](bug-lightning-was-given-an-epoch-loader.md)
 - [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)

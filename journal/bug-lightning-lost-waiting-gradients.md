@@ -14,9 +14,7 @@ Another found that a resume validated once more, at that index, which made `Earl
 
 [The weights now tell](bug-lightning-took-no-step.md) a module that accumulates through a whole epoch from one that changes them itself.
 
-**Still open.** With `check_val_every_n_epoch=None` Lightning validates by its total of batches, so those that a resume reads again move every later validation. No fix has been tried for that.
-
-**Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. Lightning's total of batches counts them twice, as it does any that a resume reads again. The resume fetches the earlier epoch again.
+**Cost.** Other hooks get a `batch_idx` below 0 for those batches, so that the rest keep theirs. The resume fetches the earlier epoch again.
 
 **Tests.** `test_lightning_resumes_gradients_that_wait_for_the_next_epoch`, `test_lightning_validates_no_more_often_after_waiting_gradients`, and `lightning_by_hand` in `test_stop_and_resume.py`.
 

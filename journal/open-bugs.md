@@ -19,7 +19,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
 | `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
 | `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
-| `test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs` | Lightning goes by [its total of batches](bug-lightning-lost-waiting-gradients.md), which has them twice. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
 | `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |

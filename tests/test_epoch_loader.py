@@ -1731,6 +1731,26 @@ def test_lightning_may_be_given_an_epoch_loader(open_dataset, order, tmp_path, p
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightnings_total_counts_a_batch_once_that_a_resume_reads_again(lightning_parts, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    saved = []
+
+    class Saving(make_module):
+        def on_train_batch_start(self, *_):
+            if self.trainer.ckpt_path is None and self.trainer.fit_loop.total_batch_idx % 5 == 0:
+                saved.append(tmp_path / f"{len(saved)}.ckpt")
+                self.trainer.save_checkpoint(saved[-1])
+
+        def on_train_batch_end(self, _outputs, batch, index):
+            assert self.trainer.fit_loop.total_batch_idx == 13 * self.current_epoch + index
+            self.on_train_batch_start()
+
+    make_trainer(accumulate_grad_batches=4).fit(Saving(), make_data())
+    for checkpoint in saved:
+        make_trainer(accumulate_grad_batches=4).fit(Saving(), make_data(), ckpt_path=checkpoint)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
     positions = []

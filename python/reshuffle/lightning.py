@@ -20,6 +20,9 @@ from reshuffle.torch._steps import UpdatesByHand, count_steps, step_watch
 
 __all__ = ["DataModule"]
 
+# In a checkpoint's loops: how many batches a whole epoch had.
+EPOCH_BATCHES = "reshuffle_epoch_batches"
+
 
 class _SplitHook:
     """What `super().val_dataloader` finds. Only with a split, since such a hook hides the model's own."""
@@ -69,6 +72,7 @@ class DataModule(LightningDataModule):
         if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
             loader.load_state_dict(state)
+            loader.counts_the_same_batches = len(last) == len(loader)
             _align(counts, Position(**state))
             loop.load_state_dict(counts)
         return loader
@@ -121,9 +125,11 @@ class DataModule(LightningDataModule):
         if "reshuffle" not in state_dict:
             return  # a subclass's own
         self._has_loaded = True
-        self._loader_for(trainer).load_state_dict(state_dict["reshuffle"])
+        loader = self._loader_for(trainer)
+        loader.load_state_dict(state_dict["reshuffle"])
         # Lightning loads these next.
         if loops := trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
+            loader.counts_the_same_batches = loops.get(EPOCH_BATCHES) == len(loader)
             _align(loops["fit_loop"], Position(**state_dict["reshuffle"]))
 
 
@@ -140,7 +146,10 @@ def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[
         if isinstance(data, DataModule):
             stack.callback(setattr, data, "trainer", data.trainer)
             data.trainer = trainer
-        return type(connector).dump_checkpoint(connector, *arguments, **options)
+        checkpoint: dict[str, Any] = type(connector).dump_checkpoint(connector, *arguments, **options)
+    if "loops" in checkpoint and (loader := _last_loader(trainer)):
+        checkpoint["loops"][EPOCH_BATCHES] = len(loader)
+    return checkpoint
 
 
 def _restore_data_module(trainer: Trainer) -> None:
@@ -242,6 +251,8 @@ class _TrainerLoader(EpochLoader):
         self.trainer = trainer
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
+        self.counts_the_same_batches = False
+        """Whether the run that it goes on from had epochs of the same length."""
         self._thread, self._by_hand = threading.get_ident(), UpdatesByHand()
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
@@ -353,9 +364,12 @@ class _TrainerLoader(EpochLoader):
             return
         # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
         # may have had other machines, and has those that reached no step. So set it to where the rest fits.
-        progress = loop.epoch_loop.batch_progress
+        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
+        # It may validate by its total, in which a batch that is read again must count once.
+        if self.counts_the_same_batches and rest:
+            progress.total.increment_by(done - progress.state_dict()["current"]["processed"])
         progress.current.reset()
-        progress.current.increment_by((self._most_batches() or len(self)) - rest)
+        progress.current.increment_by(done)
         # Lightning adds the batch in whose last hook the checkpoint was saved.
         progress.current.completed -= loop.epoch_loop.restarted_on_train_batch_end
         progress.is_last_batch = rest == 0
