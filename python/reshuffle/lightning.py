@@ -16,9 +16,12 @@ from torch.utils.data import DataLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._loader import calls_on, modules_at_work
 from reshuffle.torch._readers import Position
-from reshuffle.torch._steps import count_steps, step_watch
+from reshuffle.torch._steps import UpdatesByHand, count_steps, step_watch
 
 __all__ = ["DataModule"]
+
+# In a checkpoint's loops: how many batches a whole epoch had.
+EPOCH_BATCHES = "reshuffle_epoch_batches"
 
 
 class _SplitHook:
@@ -69,6 +72,7 @@ class DataModule(LightningDataModule):
         if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
             loader.load_state_dict(state)
+            loader.counts_the_same_batches = len(last) == len(loader)
             _align(counts, Position(**state))
             loop.load_state_dict(counts)
         return loader
@@ -121,9 +125,11 @@ class DataModule(LightningDataModule):
         if "reshuffle" not in state_dict:
             return  # a subclass's own
         self._has_loaded = True
-        self._loader_for(trainer).load_state_dict(state_dict["reshuffle"])
+        loader = self._loader_for(trainer)
+        loader.load_state_dict(state_dict["reshuffle"])
         # Lightning loads these next.
         if loops := trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
+            loader.counts_the_same_batches = loops.get(EPOCH_BATCHES) == len(loader)
             _align(loops["fit_loop"], Position(**state_dict["reshuffle"]))
 
 
@@ -140,7 +146,10 @@ def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[
         if isinstance(data, DataModule):
             stack.callback(setattr, data, "trainer", data.trainer)
             data.trainer = trainer
-        return type(connector).dump_checkpoint(connector, *arguments, **options)
+        checkpoint: dict[str, Any] = type(connector).dump_checkpoint(connector, *arguments, **options)
+    if "loops" in checkpoint and (loader := _last_loader(trainer)):
+        checkpoint["loops"][EPOCH_BATCHES] = len(loader)
+    return checkpoint
 
 
 def _restore_data_module(trainer: Trainer) -> None:
@@ -242,7 +251,9 @@ class _TrainerLoader(EpochLoader):
         self.trainer = trainer
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
-        self._thread = threading.get_ident()
+        self.counts_the_same_batches = False
+        """Whether the run that it goes on from had epochs of the same length."""
+        self._thread, self._by_hand = threading.get_ident(), UpdatesByHand()
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
@@ -275,9 +286,12 @@ class _TrainerLoader(EpochLoader):
             return trainer.global_step
         # A module that steps by hand may pass Lightning's count by, or change its weights with no optimizer.
         steps = count_steps()
-        if steps is None or all(isinstance(it, _MockOptimizer) for it in trainer.optimizers):
+        if steps is None or not self._has_optimizer():
             return int(trainer.fit_loop.epoch_loop.batch_progress.state_dict()["total"]["processed"])
-        return trainer.global_step + steps
+        return trainer.global_step + steps + self._by_hand.count()
+
+    def _has_optimizer(self) -> bool:
+        return not all(isinstance(it, _MockOptimizer) for it in self.trainer.optimizers)
 
     def _is_read_by_the_loop(self) -> bool:
         """Also through a wrapper, on whose thread the Trainer's waits for the first batch."""
@@ -299,10 +313,11 @@ class _TrainerLoader(EpochLoader):
             return False
         batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
         is_through = self._pass is not None and batches >= trainer.num_training_batches
-        # One that has taken no step in the whole epoch may change its weights itself.
-        at = self._position()
-        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == self._start.epoch
-        if not (is_through and has_stepped and work.passes > work.passes_at_step):
+        at, epoch = self._position(), self._start.epoch
+        has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == epoch
+        # One that has taken no step in the whole epoch may change its weights in a way that does not show.
+        is_behind = has_stepped or (self._by_hand.has_seen_all and at.epoch + at.is_over <= epoch)
+        if not (is_through and is_behind and work.passes > work.passes_at_step):
             return False
         # Before a validation Lightning drops them for good. Those that a new fit drops are to be made again.
         is_new_fit = trainer.fit_loop._combined_loader is None
@@ -335,6 +350,8 @@ class _TrainerLoader(EpochLoader):
             self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
         self.has_trained, self._thread = True, threading.get_ident()
+        if not self.trainer.lightning_module.automatic_optimization and self._has_optimizer():
+            self._by_hand.watch()
         if waiting:
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:
@@ -347,9 +364,12 @@ class _TrainerLoader(EpochLoader):
             return
         # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
         # may have had other machines, and has those that reached no step. So set it to where the rest fits.
-        progress = loop.epoch_loop.batch_progress
+        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
+        # It may validate by its total, in which a batch that is read again must count once.
+        if self.counts_the_same_batches and rest:
+            progress.total.increment_by(done - progress.state_dict()["current"]["processed"])
         progress.current.reset()
-        progress.current.increment_by((self._most_batches() or len(self)) - rest)
+        progress.current.increment_by(done)
         # Lightning adds the batch in whose last hook the checkpoint was saved.
         progress.current.completed -= loop.epoch_loop.restarted_on_train_batch_end
         progress.is_last_batch = rest == 0
