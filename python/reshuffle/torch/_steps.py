@@ -13,9 +13,10 @@ from typing import Any, NamedTuple, Protocol
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
-from reshuffle.torch._loader import is_called_from
+from reshuffle.torch._loader import callers, is_called_from
 from reshuffle.torch._private import call_before_backward, has_dispatch_mode, is_in_backward, uncompiled
 from reshuffle.torch._shared import Shared
+from reshuffle.torch._variables import parts_of, variables_of
 
 INTEGERS_BY_SIZE = {2: torch.int16, 4: torch.int32, 8: torch.int64}
 
@@ -131,7 +132,8 @@ class FirstStep:
         classes = [Optimizer]
         for kind in classes:
             classes += kind.__subclasses__()
-        optimizers = [it for it in gc.get_referrers(*classes) if issubclass(type(it), Optimizer)]
+        found = gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
+        optimizers = {id(it): it for it in found if issubclass(type(it), Optimizer)}.values()
         self._optimizers = [weakref.ref(it) for it in optimizers]
         self._before = self._gradients()
         self._trained: list[weakref.ref[Any]] | None = None
@@ -179,6 +181,57 @@ class FirstStep:
         """Which there are, and how often each has been written to."""
         gradients = (getattr(it, "grad", None) for it in self._parameters())
         return {(id(it), it._version) for it in gradients if it is not None}
+
+
+class UpdatesByHand:
+    """Counts the changes to the trained weights that follow a backward pass, until an optimizer steps."""
+
+    def __init__(self) -> None:
+        self._count = 0
+        self._trained: list[weakref.ref[Any]] | None = None
+        self._weights: dict[object, torch.Tensor] = {}
+        self._has_missed_one = False
+
+    def watch(self) -> None:
+        """Goes on, or after a step begins anew with the weights that the next backward pass reaches."""
+        with WORK_LOCK:
+            self._trained, self._has_missed_one = self._trained if self._weights else None, False
+            step_watch().observers.add(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return UpdatesByHand, ()
+
+    @property
+    def has_seen_all(self) -> bool:
+        """Whether the weights are known not to have changed since the last update that was counted."""
+        return bool(self._weights) and not self._has_missed_one
+
+    def see_work(self, losses: Iterable[Any] | None) -> None:
+        if losses is None:
+            if self._trained:
+                self._weights = {}
+                step_watch().observers.discard(self)
+            return
+        self._trained = self._trained or [weakref.ref(it) for it in _leaves(losses)]
+        # A forward pass may write to its weights too, as an embedding with `max_norm` does.
+        self._has_missed_one |= self._have_changed()
+
+    def count(self) -> int:
+        if self._weights:
+            self._count += self._have_changed()
+        return self._count
+
+    @uncompiled
+    def _have_changed(self) -> bool:
+        trained = (weights for it in self._trained or () if (weights := it()) is not None)
+        before, self._weights = self._weights, _weights(trained)
+        return _differ(before, self._weights)
+
+
+def _held_by_callers() -> list[Any]:
+    """For what the garbage collector does not search, after `gc.freeze`."""
+    scopes = (scope for it in callers() for scope in (variables_of(it), dict(it.f_globals)))
+    return [it for scope in scopes for it in parts_of(scope.values())]
 
 
 def _leaves(losses: Iterable[Any]) -> list[Any]:
