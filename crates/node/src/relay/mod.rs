@@ -301,6 +301,14 @@ impl Relay {
     /// Sends the master the counts, which are also the heartbeat, and returns when the rest is due. An idle link
     /// is reported at once, so that an epoch's figures are whole by its release.
     fn report_counts(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
+        // The master at that address may be another job's by now.
+        if !self.master.is_welcomed() {
+            self.counters.forget_reports();
+            if self.master.heartbeat_is_due(now) {
+                self.master.report(now, &ToMaster::Tallies(Default::default()), out);
+            }
+            return None;
+        }
         let is_due = self.counters.has_unreported() && (is_idle || now >= self.report_counts_at);
         if is_due || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Tallies(self.counters.report()), out);

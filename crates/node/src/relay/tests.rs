@@ -74,6 +74,21 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
     assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
 }
 
+/// The master at its address may be the next job's by now.
+#[test]
+fn a_relay_tells_its_counts_to_no_master_that_has_yet_to_welcome_it() {
+    let (mut relay, mut out) = (relay(), Outbox::default());
+    relay.obey(Order::RelayAssignment(ASSIGNMENT));
+    relay.counters.count(Purpose::Stream, 1, 1000);
+    relay.poll(Time::ZERO, &mut out);
+    let told = out.actions.iter().filter_map(|action| match action {
+        Action::Send { head, .. } => message::decode(&head[LENGTH_BYTES..]).ok(),
+        _ => None,
+    });
+    let tallies = Vec::from_iter(told.filter(|it| matches!(it, ToMaster::Tallies(_))));
+    assert_eq!(tallies, [ToMaster::Tallies(Default::default())]);
+}
+
 #[test]
 fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
