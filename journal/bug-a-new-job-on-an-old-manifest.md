@@ -19,7 +19,7 @@ A master that has its own record resumes that job as before, and does not list t
 the file `corpus.in-doubt` in its folder says so. A third tester found that (`etcd_standby_vouches_for_the_old_manifest`), and that newcomers which had yet to start counted against the job (`replacement_exits_while_newcomers_are_awaited`).
 A fourth found that a standby of a running job kept that file for good, and refused the job after a power cut (`replaced_standby_refuses_a_running_job`). It now drops its objection once etcd's record has a later term or release
 than it first read, since only a master that leads gets it there. And a copy in doubt no longer binds a master whose corpus has been indexed since (`etcd_standby_exits_after_the_advice`).
-With `--etcd-job`, a blank master whose corpus does not give that job's manifest exits with 2, since it cannot be told from a new job under a used name (`etcd_standby_exits_on_a_stray_file`). It starts once the corpus is put back.
+A blank master with no manifest [listens for its job's nodes](bug-a-blank-master-was-taken-for-a-typo.md) before it exits.
 
 **Cost.** A standby that has never led lists the corpus at each start. A job that has lost its master's folder and half of its workers' disks needs its corpus unchanged to go on,
 unless a standby has seen a release since it started.

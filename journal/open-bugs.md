@@ -40,7 +40,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
-| `test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_gone`, `test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_gone` | It [cannot be told from a new job](bug-a-new-job-on-an-old-manifest.md) with a typo, or under a used name, which must be refused at once. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
 | `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |

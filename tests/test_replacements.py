@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, assert_whole, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
 from test_two_masters import (
     describe_second_master,
@@ -384,8 +384,23 @@ def test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_g
     cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
-    time.sleep(5)
+    wait_until(
+        lambda: cluster.exit_status("m0") or "put its corpus back" in cluster.log.read_text(),
+        "m0 exits or waits",
+    )
     assert cluster.exit_status("m0") is None
+    (tmp_path / "corpus/stray").unlink()
+    assert_whole(cluster.epoch(7), corpus)
+
+
+def test_a_master_refuses_an_exclude_that_matches_nothing_once_no_node_of_a_job_has_called(corpus, tmp_path):
+    place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
+    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm"]
+    done = subprocess.run(
+        ["reshuffle", "master", *place, *job], capture_output=True, text=True, timeout=PATIENCE_S
+    )
+    assert done.returncode == 2
+    assert "matches nothing" in done.stderr.splitlines()[-1]
 
 
 def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):

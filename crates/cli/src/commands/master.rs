@@ -22,7 +22,7 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{access::Role, control::LaunchId};
 
-use super::{master_guess::Guess, node};
+use super::{master_callers::is_called_by, master_guess::Guess, node};
 use crate::{
     advice::{Advice, Adviser},
     flags,
@@ -124,7 +124,16 @@ pub fn run(args: Args) -> Result<()> {
             | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if !vouches => {
-            let Ok(manifest) = Manifest::open(&manifest_path) else { return Err(error.into()) };
+            // What an `--exclude` matched may be gone by now.
+            let may_be_no_typo =
+                matches!(error, CorpusError::Unusable { .. }) && !corpus.selection.exclude.is_empty();
+            let manifest = match Manifest::open(&manifest_path) {
+                Ok(manifest) => manifest,
+                Err(_) if may_be_no_typo && is_called_by(&mut network, &error.to_string(), |_| true)? => {
+                    network.reject_callers_during(|| indexing::index_to_join(&corpus, &manifest_path))??
+                }
+                Err(_) => return Err(error.into()),
+            };
             manifest.check_selection(&corpus.selection)?;
             tracing::warn!("this master can take a job over, but cannot begin one: {error}");
             (manifest, Some(error.to_string()))
@@ -144,7 +153,7 @@ pub fn run(args: Args) -> Result<()> {
         launch: args.launch,
         link: job.link(&spec),
         spec,
-        corpus: corpus.to_record(&manifest_path),
+        corpus: corpus.to_record(manifest.path()),
         evict_after: job.evict_after,
         sealer: network.security().sealer(),
         objection_to_founding,
@@ -227,12 +236,24 @@ fn lead_when_elected(
 ) -> Result<()> {
     let mut standby =
         Standby { standing: || mirror.with(|copy| config.standing_by(copy)), on_hello: candidate.on_hello() };
+    // Nodes of the job that etcd has, which is not the one that it has guessed, have called here.
+    let mut is_awaited = false;
     loop {
         let won = network.answer_callers_during(&mut standby, || candidate.win(|| guess.drop_objection()))?;
         if won.is_err()
             && let Some((job, has_a_leader)) = candidate.other_job()
+            && guess.may_be_meant_for(&job)
         {
             guess.give_way_to(&job, has_a_leader);
+            let cause = "the corpus does not give the samples of the job in etcd";
+            if !is_awaited && is_called_by(&mut network, cause, |theirs| theirs == job.id())? {
+                tracing::warn!("that job is under way; put its corpus back, or give its --manifest");
+                is_awaited = true;
+            }
+            if is_awaited {
+                network.reject_callers_during(|| thread::sleep(guess.rest()))?;
+                continue;
+            }
         }
         let Leadership { lease, ledger, found } = won?;
         let exit = match Master::take_over(guess.config.clone(), found, Box::new(ledger), network.now()) {

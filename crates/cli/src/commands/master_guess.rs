@@ -34,11 +34,14 @@ impl Guess {
         if master.has_dropped_its_objection() {
             self.drop_objection();
         }
-        let began = Instant::now();
-        if let Some((job, is_running)) = master.job_of_most_workers().filter(|_| began >= self.try_at) {
+        if let Some((job, is_running)) = master.job_of_most_workers().filter(|_| self.rest().is_zero()) {
             self.give_way_to(job, is_running);
-            self.try_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
         }
+    }
+
+    /// How long until the corpus is worth listing again.
+    pub fn rest(&self) -> Duration {
+        self.try_at.saturating_duration_since(Instant::now())
     }
 
     /// The job is under way, so this master's record vouches for the manifest from now on.
@@ -62,18 +65,28 @@ impl Guess {
         bail!("cannot start again: {}; restart this master", host::restart())
     }
 
-    /// Starts this master again for that job. Returns if its flags, its record or the corpus say otherwise.
-    /// Only one that is running gets a manifest back that was set aside: the corpus may have been indexed for the next.
-    pub fn give_way_to(&mut self, job: &JobSpec, is_running: bool) {
+    /// Unless its flags or its record say otherwise.
+    pub fn may_be_meant_for(&self, job: &JobSpec) -> bool {
         let own = &self.config.spec;
-        let fits = self.config.launch.is_none()
+        self.config.launch.is_none()
             && job.is_valid()
             && (job.seed, job.spare) == (own.seed, own.spare)
             && self.named_scheme.is_none_or(|scheme| scheme == job.scheme)
-            && self.ledger.load().is_ok_and(|record| record.is_none_or(|record| record.is_blank()));
-        if !fits {
-            return;
+            && self.ledger.load().is_ok_and(|record| record.is_none_or(|record| record.is_blank()))
+    }
+
+    /// Starts this master again for that job. Returns if it is not meant for that, or the corpus says otherwise.
+    /// Only one that is running gets a manifest back that was set aside: the corpus may have been indexed for the next.
+    pub fn give_way_to(&mut self, job: &JobSpec, is_running: bool) {
+        let began = Instant::now();
+        if self.may_be_meant_for(job) {
+            self.start_again_for(job, is_running);
         }
+        self.try_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
+    }
+
+    fn start_again_for(&mut self, job: &JobSpec, is_running: bool) {
+        let own = &self.config.spec;
         let mut spec = JobSpec { scheme: job.scheme, ..own.clone() };
         if job.corpus != own.corpus {
             let remake = if is_running { indexing::remake } else { indexing::remake_from_the_corpus };

@@ -6,6 +6,7 @@ pub mod credentials;
 pub mod demo;
 pub mod index;
 pub mod master;
+mod master_callers;
 mod master_guess;
 pub mod members;
 pub mod node;

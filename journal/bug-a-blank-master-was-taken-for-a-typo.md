@@ -1,0 +1,14 @@
+# A blank master was taken for a new job's with a typo
+
+Found by a tester of the manifests. Cases: `etcd_standby_exits_on_a_stray_file` and `remake_refuses_an_old_exclude`.
+
+**How it showed.** A master's machine was replaced in mid-job. The new master exited with 2 if an `--exclude` no longer matched anything or, under `--etcd-job`, if a file had been added to the corpus.
+
+**Cause.** With no record and no manifest, its input is that of a new job with a typo, or under a used name. Those must be refused.
+
+**Fix.** It first listens for a node that has had a master (`master_callers.rs`). Those with a leader call every 10 s, and the others at once. If one does, it takes the `--exclude`, and may take a job over but begin none.
+Under `--etcd-job` the caller must be of the job in etcd. It then says so, and lists the corpus now and then until that gives the job's samples.
+
+**Cost.** A master that is started by hand names those two mistakes at once, but exits 12 s later. A replacement still exits if no node of its job runs within that time, and can be started again.
+
+**Tests.** `test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_gone` and the two after it, in `tests/test_replacements.py`.
