@@ -43,3 +43,18 @@ and skip a few blocks a second, which workers fetch plain. `SenderReport` has a 
 
 **Tests.** `test_two_senders_whose_reads_of_other_files_keep_failing_do_so_too` in `tests/test_blocked.py`, the last tests of `crates/node/tests/total_outage.rs` and `sent_bursts.rs`, and
 `workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed` in `crates/node/src/relay/tests.rs`.
+
+## Several large samples that had changed in one copy
+
+Found by a tester of the core (`one_bad_sender_stops_the_job`), under all three transports.
+
+**How it showed.** One of two senders had three samples of 30 MB that were damaged in the middle. A worker that had to fetch them never got them, and the link stayed full.
+
+**The cause.** A large sample shows that it has changed only at its end, and the sender withheld only the first that it had found. Of any other it sent all but the last stripe. The worker took that
+from the next sender in turn, found the hash wrong, and asked for the whole again: from the bad sender, whose turn it was.
+
+**The fix.** A sender withholds every sample that has failed after its first stripe. It reads them in turn with the first, so each is served again once it is put back.
+
+**What it cost.** With several such samples the first is read every two seconds, and not every second.
+
+**Test.** `a_sender_withholds_every_large_sample_that_it_found_changed_until_that_one_is_put_back`, in `crates/node/tests/sent_bursts.rs`.

@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     rc::Rc,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -46,6 +46,8 @@ struct CountingCorpus {
     label: Label,
     reads: AtomicUsize,
     is_down: AtomicBool,
+    /// These have changed in their first stripe.
+    damaged: Mutex<Vec<SampleId>>,
 }
 
 impl Corpus for CountingCorpus {
@@ -57,17 +59,26 @@ impl Corpus for CountingCorpus {
         Ok(Label { sample, ..self.label.clone() })
     }
 
-    fn read_at(&self, _: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         if self.is_down.load(Ordering::Relaxed) {
             return Err(CorpusError::Unavailable { name: "the corpus".into(), cause: "an outage".into() });
         }
         self.reads.fetch_add(1, Ordering::Relaxed);
         into.copy_from_slice(&self.bytes[offset as usize..][..into.len()]);
+        into[0] ^= u8::from(offset == 0 && self.damaged.lock().unwrap().contains(&label.sample));
         Ok(())
     }
 
-    fn changed(&self, _: &Label) -> CorpusError {
-        panic!("the sender took a good sample for a bad one")
+    fn changed(&self, label: &Label) -> CorpusError {
+        assert!(
+            self.damaged.lock().unwrap().contains(&label.sample),
+            "the sender took a good sample for a bad one"
+        );
+        CorpusError::Unusable {
+            name: format!("sample {}", label.sample),
+            problem: "has changed".into(),
+            remedy: "put it back",
+        }
     }
 
     fn useful_concurrency(&self) -> usize {
@@ -121,6 +132,8 @@ struct Rig {
     sender: Sender,
     out: Outbox,
     now: Time,
+    /// What the relay confirms while time passes.
+    forwarded_bytes: u64,
     corpus: Arc<CountingCorpus>,
     tasks: Rc<RefCell<Tasks>>,
 }
@@ -133,7 +146,8 @@ impl Rig {
     fn new(hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
         let label = Label::of(0, "", &bytes);
-        let corpus = Arc::new(CountingCorpus { label, bytes, reads: 0.into(), is_down: false.into() });
+        let (reads, is_down, damaged) = Default::default();
+        let corpus = Arc::new(CountingCorpus { label, bytes, reads, is_down, damaged });
         let (identity, tasks) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
         let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
@@ -148,6 +162,7 @@ impl Rig {
             sender: Sender::new(config, Box::new(pool)),
             out: Outbox::default(),
             now: Time::ZERO,
+            forwarded_bytes: 0,
             corpus,
             tasks,
         };
@@ -332,7 +347,7 @@ impl Rig {
         for _ in 0..4 * seconds {
             self.now += Duration::from_millis(250);
             self.tell(MASTER, &FromMaster { term: 1, order: Order::Alive });
-            self.tell(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
+            self.tell(RELAY, &FromRelay::Forwarded { bytes: self.forwarded_bytes, window_bytes: u64::MAX });
         }
         for action in self.out.actions.drain(..) {
             let Action::Send { link, head, .. } = action else { continue };
@@ -404,6 +419,30 @@ fn a_sender_whose_reads_fail_ends_its_fetches_so_that_another_can_be_asked() {
     rig.corpus.is_down.store(false, Ordering::Relaxed);
     assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
     assert_eq!(rig.wait(1), (vec![], None));
+}
+
+#[test]
+fn a_sender_withholds_every_large_sample_that_it_found_changed_until_that_one_is_put_back() {
+    let (mut rig, mut ticket) = (Rig::on_a_lossy_link(), 0);
+    let mut stripes_with = |rig: &mut Rig, damaged: &[SampleId]| {
+        *rig.corpus.damaged.lock().unwrap() = damaged.into();
+        rig.wait(8);
+        [0, 1, 2].map(|sample| {
+            ticket += 1;
+            let wanted = FetchList { samples: vec![sample], span: None, is_urgent: false };
+            let stripes = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
+            rig.forwarded_bytes += window_bytes_of(&stripes).sum::<u64>();
+            rig.wait(1);
+            stripes.len()
+        })
+    };
+    assert_eq!(stripes_with(&mut rig, &[0, 1, 2]), [1, 1, 1]);
+    assert_eq!(stripes_with(&mut rig, &[0, 1, 2]), [0, 0, 0]);
+    assert_eq!(stripes_with(&mut rig, &[0, 1]), [0, 0, 2]);
+    assert_eq!(stripes_with(&mut rig, &[1]), [2, 1, 2]);
+    assert!(rig.wait(2).1.is_some_and(|it| it.contains("sample 1")));
+    assert_eq!(stripes_with(&mut rig, &[]), [2, 2, 2]);
+    assert_eq!(rig.wait(2).1, None);
 }
 
 fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {

@@ -70,6 +70,8 @@ pub struct Batch {
     /// What the last turn has made, and the error that ended it.
     pub(super) encoded: Vec<EncodedBlock>,
     pub(super) error: Option<CorpusError>,
+    /// Whether that error came after its item's first stripe.
+    pub(super) has_failed_midway: bool,
     /// As last worked out by [`Self::weigh`].
     pub(super) weight_bytes: u64,
     /// The first item, if only some of its stripes are done.
@@ -130,6 +132,7 @@ impl Batch {
             items,
             encoded: Vec::new(),
             error: None,
+            has_failed_midway: false,
             partial: None,
             ahead: VecDeque::new(),
             weight_bytes: 0,
@@ -234,6 +237,7 @@ impl Encoder {
                     batch.encoded.push(encoded);
                 }
                 Err(error) => {
+                    batch.has_failed_midway = batch.partial.as_ref().is_some_and(|it| it.header.stripe > 0);
                     // Begin the item again, since the stripes hashed so far may be the ones that changed.
                     if !error.is_transient() {
                         batch.partial = None;

@@ -98,16 +98,19 @@ impl FetchServer {
         self.queue.clear();
     }
 
-    /// Gives the pool as many fetches as there is room for, without the `unreadable` sample. A large sample shows
-    /// that it has changed only at its end, when most of it has crossed the link.
-    pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile, unreadable: Option<SampleId>) {
+    /// Gives the pool as many fetches as there is room for, without the samples that are withheld.
+    pub fn submit(
+        &mut self,
+        pool: &mut dyn TaskPool,
+        sizes: &SizeProfile,
+        is_withheld: impl Fn(SampleId) -> bool,
+    ) {
         self.queue.submit(pool, sizes);
         while self.queue.has_room(pool)
             && let Some(fetch) = self.backlog.pop()
         {
             self.backlog_bytes -= fetch.memory_bytes();
-            self.queue
-                .add([fetch.into_batch(|sample| sample < sizes.all_samples() && Some(sample) != unreadable)]);
+            self.queue.add([fetch.into_batch(|sample| sample < sizes.all_samples() && !is_withheld(sample))]);
             self.queue.submit(pool, sizes);
         }
     }

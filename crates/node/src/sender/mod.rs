@@ -303,7 +303,7 @@ impl Sender {
         if self.read_errors.is_paused(now) {
             return;
         }
-        self.fetches.submit(pool, &self.sizes, self.read_errors.unreadable_sample());
+        self.fetches.submit(pool, &self.sizes, |sample| self.read_errors.withholds(sample));
         if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
         }

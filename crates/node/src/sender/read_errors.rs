@@ -8,10 +8,14 @@
 //! It reports the problem until a read succeeds, even with no work left. Otherwise it would be given the same
 //! segments again, and send their first parts for ever.
 //!
+//! A large sample shows that it has changed only at its end, when most of it has crossed the link. A worker then takes
+//! the rest from another sender, finds the hash wrong, and may ask this one again. So all such samples are withheld
+//! from fetches, and read in turn with the first.
+//!
 //! If every sender has failed, the master may have it skip what it cannot read, for either kind of error: a bad sector
 //! looks transient for ever. Workers then fetch that, and ask every sender in turn.
 
-use std::{mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use reshuffle_corpus::CorpusError;
 use reshuffle_plan::SampleId;
@@ -46,9 +50,12 @@ struct TransientError {
 
 struct UnreadableSample {
     message: String,
-    /// Known only if the item that failed had just one sample.
-    sample: Option<SampleId>,
+    item: Item,
+    /// Large samples that have failed since. They are forgotten with the first, so that one is found and reported anew.
+    others: VecDeque<Item>,
     recheck: Recheck,
+    /// Whether that reads the front one of `others`.
+    rechecks_another: bool,
 }
 
 enum Recheck {
@@ -66,9 +73,14 @@ impl ReadErrors {
             None if self.is_paused(now) => {}
             None => self.transient = None,
             Some(error) if error.can_be_undone() => {
-                if self.unreadable.is_none() {
+                let item = &batch.items[0];
+                let unreadable = self.unreadable.get_or_insert_with(|| {
                     tracing::warn!("{error}");
-                    self.unreadable = Some(UnreadableSample::new(now, &error, &batch.items[0]));
+                    UnreadableSample::new(now, &error, item)
+                });
+                if batch.has_failed_midway && matches!(item.samples[..], [it] if !unreadable.includes(it)) {
+                    tracing::warn!("{error}");
+                    unreadable.others.push_back(item.clone());
                 }
                 // Skip the sample, so that other fetches do not wait behind it. The worker will ask again.
                 if self.skips_unreadable || matches!(batch.kind, BatchKind::Fetch { .. }) {
@@ -114,8 +126,8 @@ impl ReadErrors {
         self.unreadable.is_some()
     }
 
-    pub fn unreadable_sample(&self) -> Option<SampleId> {
-        self.unreadable.as_ref()?.sample
+    pub fn withholds(&self, sample: SampleId) -> bool {
+        self.unreadable.as_ref().is_some_and(|it| it.includes(sample))
     }
 
     /// What to report to the master. That gives no work to a sender with a problem, so a transient one lapses when
@@ -140,25 +152,44 @@ impl ReadErrors {
 
     /// Takes that read back from the pool. The sample counts as readable once all its stripes have been read.
     pub fn rechecked(&mut self, now: Time, mut batch: Box<Batch>) {
-        if batch.is_done() {
+        let unreadable = self.unreadable.as_mut().expect("only its own recheck clears an unreadable sample");
+        batch.encoded.clear();
+        let error = batch.error.take();
+        let is_changed = error.as_ref().is_some_and(CorpusError::can_be_undone);
+        if !unreadable.rechecks_another && batch.is_done() {
             tracing::info!("the corpus can be read again");
             self.unreadable = None;
             return;
         }
-        batch.encoded.clear();
-        let at = if batch.error.take().is_some() { now + READ_AGAIN_AFTER } else { now };
-        let unreadable = self.unreadable.as_mut().expect("only its own recheck clears an unreadable sample");
+        if unreadable.rechecks_another && (batch.is_done() || error.is_some()) {
+            let still_bad = unreadable.others.pop_front().filter(|_| error.is_some());
+            unreadable.others.extend(still_bad);
+            (batch, unreadable.rechecks_another) = (recheck_of(&unreadable.item), false);
+        } else if let Some(other) = unreadable.others.front().filter(|_| is_changed) {
+            (batch, unreadable.rechecks_another) = (recheck_of(other), true);
+        }
+        let at = if error.is_some() { now + READ_AGAIN_AFTER } else { now };
         unreadable.recheck = Recheck::Due { at, batch };
     }
 }
 
 impl UnreadableSample {
     fn new(now: Time, error: &CorpusError, item: &Item) -> Self {
-        let batch = Box::new(Batch::new(BatchKind::Recheck, [Item { span: None, ..item.clone() }].into()));
         Self {
             message: error.to_string(),
-            sample: (item.samples.len() == 1).then(|| item.samples[0]),
-            recheck: Recheck::Due { at: now + READ_AGAIN_AFTER, batch },
+            item: item.clone(),
+            others: VecDeque::new(),
+            recheck: Recheck::Due { at: now + READ_AGAIN_AFTER, batch: recheck_of(item) },
+            rechecks_another: false,
         }
     }
+
+    /// Of an item with several samples, it is not known which has failed.
+    fn includes(&self, sample: SampleId) -> bool {
+        self.others.iter().chain([&self.item]).any(|item| item.samples[..] == [sample])
+    }
+}
+
+fn recheck_of(item: &Item) -> Box<Batch> {
+    Box::new(Batch::new(BatchKind::Recheck, [Item { span: None, ..item.clone() }].into()))
 }
