@@ -15,8 +15,4 @@ But it comes before the loop. So when a resumed loop starts at `next_epoch`, ear
 
 **Tests.** `test_a_loop_that_counts_its_batches_leaves_a_short_rest_that_had_no_step` and `test_what_comes_before_the_loop_does_not_use_up_a_short_rest` in `test_epoch_loader.py`.
 
-## Still open
-
-A tester of the fix for warm-ups found two more. No fix has been tried for either.
-If anything opens a pass between the warm-up and the loop, the loader moves on to the next epoch, and to forget the warm-up does not bring it back. That is older than the fix.
-The other came with it: a program that really trains on the rest before its loop, with no step yet, has that pass forgotten too, and trains on it again.
+A tester of the fix for warm-ups [found two more](bug-peeks-and-short-rests.md).

@@ -24,7 +24,7 @@ resume that left only a peek's worth.
 A peek that runs out makes the same calls as a loop that skips all of a short rest, so the caller's code decides. If a call such as `list` took the batches and no work followed, it was a peek,
 unless the same function goes on in the same way.
 
-**Still open.** A peek in a `for` statement is taken for such a loop, since the opposite mistake would cost that loop an epoch. It is harmless if the loop then starts at `next_epoch`.
+Of a `for` statement, [the source decides](bug-peeks-and-short-rests.md).
 
 **Tests.** In `test_epoch_loader.py`, `test_another_fit_goes_on_also_with_a_new_data_module`, and those from `test_a_resumed_loop_is_known_to_step_before_its_first_gradient` to
 `test_a_datasets_short_rest_outlasts_a_peek_but_not_training`; `test_a_position_follows_sharded_weights`.

@@ -16,9 +16,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_resumed_loop_may_count_down_from_the_loaders_length` | The same call [may be for a schedule](bug-a-last-step-never-came.md#still-open), which needs a whole epoch's length. |
-| `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
-| `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
-| `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
+| `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
 | `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |

@@ -1432,6 +1432,69 @@ def test_a_short_rest_may_be_trained_on_before_the_loop(open_dataset, order):
     assert loop.stepped_on == order[88:]
 
 
+def test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for batch in loader:
+        if len(loop.model.trained_on) > 1000:
+            break
+        loop.backward(batch)
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    assert loop.stepped_on == order[88:]
+
+
+def warm_up_by_islice(loader, most):
+    for batch in islice(loader, most):
+        Loop().backward(batch)
+
+
+def warm_up_by_zip(loader, most):
+    for _, batch in zip(range(most), loader, strict=False):
+        Loop().backward(batch)
+
+
+def warm_up_by_break(loader, most):
+    for number, batch in enumerate(loader):
+        if number == most:
+            break
+        Loop().backward(batch)
+
+
+@pytest.mark.parametrize("warm_up", [warm_up_by_islice, warm_up_by_zip, warm_up_by_break])
+@pytest.mark.parametrize("left", [1, 2])
+def test_a_loop_that_counts_its_epochs_gets_a_short_rest_after_warm_ups(open_dataset, order, warm_up, left):
+    loader = resumed_after(13 - left, open_dataset)
+    warm_up(loader, 3)
+    warm_up(loader, 3)
+    assert (loader.next_epoch, loader.next_pass_length()) == (0, left)
+    assert numbers_in(loader) == order[8 * (13 - left) : 101]
+
+
+def test_a_loop_that_is_bounded_by_its_pass_leaves_a_short_rest_that_had_no_step(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for _ in range(EPOCHS):
+        length = loader.next_pass_length()
+        for batch in islice(loader, length):
+            loop.backward(batch)
+    assert loop.model.trained_on == order[88:]
+
+
+def test_looks_of_unknown_length_do_not_use_up_a_short_rest(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    for _ in range(2):
+        for batch in islice(loader, 1 + 2):
+            Loop().backward(batch)
+    assert [number for _ in range(loader.next_epoch, EPOCHS) for number in numbers_in(loader)] == order[88:]
+
+
+def test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    for _ in islice(loader, 1 + 2):
+        pass
+    assert numbers_in(loader) == order[88:101]
+
+
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):
     loader = resumed_after(12, open_dataset)
     Loop().backward(next(iter(loader)))

@@ -18,6 +18,7 @@ from reshuffle import Error, StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._extent import Extent, current_extent
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._length import PassLoop, loop_that_ends_by_length
@@ -75,8 +76,11 @@ class EpochLoader:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
         is_resuming = self._awaits_loop and (self._loop_epoch or self._position() == self._loaded)
         if is_resuming and is_start_of_a_loop("next_epoch"):
-            self._readers.forget_peeks()
+            has_only_peeked = self._readers.forget_peeks()
             self._undo_peek_beyond()
+            at = self._position()
+            if has_only_peeked and at == self._loaded and not at.is_over and at.epoch < self._start.epoch:
+                self._move_to(at)
             # This loop has a pass to spare for batches that had no step, and may have no other.
             self._loop_epoch, self._awaits_loop = 0, False
         epoch = self._next_epoch()
@@ -168,7 +172,9 @@ class EpochLoader:
             self._move_past()
             return
         batches = self._batches(current)
-        with self._readers.open(current) as reader:
+        is_short = len(current.turns) <= PEEK_BATCHES and not self._is_led
+        extent = current_extent(self, len(current.turns)) if is_short else Extent.UNKNOWN
+        with self._readers.open(current, extent) as reader:
             for _ in current.turns:
                 self._check_may_go_on(reader)
                 try:

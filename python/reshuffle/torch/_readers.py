@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 
+from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
@@ -83,6 +84,8 @@ class Reader:
     over: Pass
     consumer: Consumer
     pace: Pace
+    extent: Extent
+    """Known only of a pass that is no longer than a peek."""
     before: "Reader | None" = None
     """The last epoch's, if a wrapper went on from it while it held batches. They share a pace."""
     offset: int = 0
@@ -104,6 +107,11 @@ class Reader:
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
         return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
+
+    @property
+    def has_read_on(self) -> bool:
+        """Whether it has read more than a warm-up does, or has worked in a loop that would have."""
+        return self.taken > PEEK_BATCHES or (self.extent is Extent.WHOLE and self.pace.has_worked)
 
     @property
     def _is_worked_through(self) -> bool:
@@ -165,6 +173,7 @@ class Readers:
         self._readers: list[Reader] = []  # the one that read last comes first
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
+        self._has_read_on = False  # further than a peek or a warm-up does, since `clear`
 
     def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
@@ -182,17 +191,22 @@ class Readers:
 
     def clear(self) -> None:
         self._look()
-        self._readers, self._trainer = [], None
+        self._readers, self._trainer, self._has_read_on = [], None, False
 
-    def forget_peeks(self) -> None:
-        """Before the loop starts, a few batches with no step were a peek or a warm-up, also the last."""
+    def forget_peeks(self) -> bool:
+        """Before the loop starts, a few batches with no step were a peek or a warm-up, also the last.
+
+        Returns whether nothing else has been read, of any pass.
+        """
         self._look()
-        if self._sees_steps and not self._trainer:
-            done = [it for it in self._readers if it.has_left_its_loop or it.pace.passes >= it.taken]
-            self._readers = [it for it in self._readers if it not in done or it.taken > PEEK_BATCHES]
+        if not self._sees_steps or self._trainer:
+            return False
+        done = [it for it in self._readers if it.has_left_its_loop or it.pace.passes >= it.taken]
+        self._readers = [it for it in self._readers if it not in done or it.has_read_on]
+        return not (self._has_read_on or any(it.is_open or it.may_hold_batches for it in self._readers))
 
     @contextmanager
-    def open(self, over: Pass) -> Iterator[Reader]:
+    def open(self, over: Pass, extent: Extent) -> Iterator[Reader]:
         self._look()
         self._look_for_first_step()
         if not self._count_own_steps:
@@ -200,7 +214,7 @@ class Readers:
                 step_watch().observers.add(self)
         if not (self._has_stepped or self._count_own_steps or self._first_step_is_watched(over)):
             self._first_step = FirstStep()
-        reader = Reader(over, current_consumer(), Pace(self._usual_pace()))
+        reader = Reader(over, current_consumer(), Pace(self._usual_pace()), extent)
         if self._readers and _goes_on(last := self._readers[0], reader):
             reader.pace, reader.before, reader.offset = last.pace, last, last.pace.taken
             last.in_use()[0].before = None
@@ -212,6 +226,7 @@ class Readers:
         finally:
             self._look()
             reader.is_open = False
+            self._has_read_on |= reader in self._readers and reader.has_read_on
             if reader.has_run_out:
                 reader.consumer = current_consumer()
                 if reader in self._readers and self._is_evaluation(reader):
@@ -303,7 +318,8 @@ class Readers:
 
     def has_finished(self, over: Pass, consumer: Consumer | None = None) -> bool:
         """`consumer` is the code that is about to begin another pass, if any is."""
-        readers = [it for it in self._of(over) if it.consumer == consumer or not self._is_peek_at_all(it)]
+        going_on = [it for it in self._of(over) if it.consumer == consumer and it.extent is not Extent.PEEK]
+        readers = [it for it in self._of(over) if it in going_on or not self._is_peek_at_all(it)]
         if any(it.trained and it.taken == len(over.turns) for it in readers):
             return True
         is_finished = False
@@ -340,7 +356,12 @@ class Readers:
         return reader.is_open or reader.is_long or (not self._sees_steps and reader.taken > 1)
 
     def _is_peek_at_all(self, reader: Reader) -> bool:
-        """Whether a call such as `list` has taken the few batches of a pass, and no work has followed."""
+        """Whether a call such as `list` has taken the few batches of a pass, and no work has followed.
+
+        Or a `for` statement that is written for no more, and no step has.
+        """
+        if reader.extent is Extent.PEEK and self._sees_steps and not (reader.is_open or reader.trained):
+            return True
         consumer = reader.consumer
         is_idle = self._sees_steps and not reader.pace.has_worked and not self._count_own_steps
         is_call = not (consumer.is_for_statement or consumer.is_generator)
