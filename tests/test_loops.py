@@ -637,6 +637,38 @@ def test_a_forward_pass_may_come_before_the_next_batch_is_fetched_and_read(datas
     assert not loop.wrong_states()
 
 
+@pytest.mark.parametrize("prepare", [on_device, dict])
+@pytest.mark.parametrize(("every", "draws"), [(1, 1), (4, 2), (20, 5), (20, 70)])
+@pytest.mark.parametrize("fetches_ahead", [False, True])
+def test_an_evaluation_may_draw_from_the_loops_own_batches(dataset, prepare, every, draws, fetches_ahead):
+    """As in nanoGPT, also before the first step."""
+    loop = Loop(EpochLoader(DataLoader(dataset, 1)))
+    batches = endless(loop.loader)
+
+    def get_batch():
+        return prepare(next(batches))
+
+    @torch.no_grad()
+    def estimate_loss():
+        for _ in range(draws):
+            other = get_batch()
+            loop.model(other["x"][:, None] / 100)
+
+    batch = get_batch()
+    for number in range(12):
+        if number % every == 0:
+            estimate_loss()
+        if not fetches_ahead:
+            batch = get_batch()
+        loss = loop.loss(batch)
+        if fetches_ahead:
+            batch = get_batch()
+        loss.backward()
+        loop.step()
+    del loop.saved[-1]
+    assert not loop.wrong_states()
+
+
 def test_a_compiled_step_is_not_on_the_next_batch_of_a_first_group(dataset):
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
     step = torch.compile(lambda: loop.optimizer.step(), backend="eager")

@@ -34,6 +34,7 @@ class Batch(Opaque):
         self.shapes = {it.shape for it in arrays}
         self.sizes = {shape[0] for shape in self.shapes if shape}
         self.nodes = count_nodes()
+        self.is_for_gradients = torch.is_grad_enabled()
         self.containers = (list, tuple, dict, type(batch))
         self.had_by: set[Consumer] = set()
         """The code that had it at the latest fetch."""
@@ -98,7 +99,7 @@ class Held(Opaque):
         self._is_in_groups: bool = bool(earlier and earlier._is_in_groups)
         self._may_have_held = self._may_be_wrapped = True
         self._bursts_left: int = 2
-        self._burst = self._first_burst = 0
+        self._burst = self._first_burst = self._evaluated = 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
         self._consumer = Consumer(None, False)
         # What the callers had at the latest fetch.
@@ -113,16 +114,19 @@ class Held(Opaque):
         self.alive = 0
         if not self._bursts_left:
             return
+        self._forget_evaluated()
         self._consumer, self._burst = current_consumer(), self._burst + 1
         new = Batch(batch)
-        if self._burst <= MOST_HELD:
+        if self._burst + (0 if new.is_for_gradients else self._evaluated) <= MOST_HELD:
             self._look_at_callers(new)
         self._batches.append(new)
 
     @uncompiled
     def see_work(self, *, is_open: bool, is_step: bool, passes: int, steps: int) -> None:
         """Call it before a backward pass, which frees its batch. The counts are those of earlier bursts."""
-        burst, self._burst = self._burst, 0
+        if self._burst > 1 and self._batches and self._batches[-1].is_for_gradients:
+            self._forget_evaluated()
+        burst, self._burst, self._evaluated = self._burst, 0, 0
         if burst:
             self._bursts_left -= 1
             alive = [it.may_be_held() for it in reversed(self._batches)][1:]
@@ -139,6 +143,15 @@ class Held(Opaque):
         if not self._bursts_left:
             self._batches.clear()
             self._arrays.clear()
+
+    def _forget_evaluated(self) -> None:
+        """Leaves out what an evaluation has drawn and dropped, while the loop holds an earlier batch."""
+        if not any(it.is_for_gradients and it.is_alive() for it in self._batches):
+            return
+        for batch in list(islice(reversed(self._batches), self._burst)):
+            if not (batch.is_for_gradients or batch.may_be_held()):
+                self._batches.remove(batch)
+                self._burst, self._evaluated = self._burst - 1, self._evaluated + 1
 
     def _judge_first(self, burst: int, is_open: bool) -> None:
         self._first_burst, self._may_have_held = burst, self.may_hold()
