@@ -325,6 +325,15 @@ def test_a_loader_may_be_pickled(up):
     assert pickle.loads(pickle.dumps(loader)).state_dict() == loader.state_dict()
 
 
+@pytest.mark.parametrize("batches", [0, 5, 13])
+def test_a_pickled_loader_goes_on_from_its_position(up, batches):
+    loader, step = EpochLoader(DataLoader(Dataset(up(1).socket("w0"), tail="pad"), 8)), stepper()
+    for _ in islice(loader, batches):
+        step()
+    loader = pickle.loads(pickle.dumps(loader))
+    assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
+
+
 def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     _optimizer = torch.optim.SGD(model.parameters())

@@ -207,9 +207,7 @@ class EpochLoader:
                 "have been trained on. To fix it, leave reading ahead to the DataLoader's num_workers, or "
                 "save dataset.state_dict(consumed=N) in place of the loader's state"
             )
-        if (epoch := self._readers.epoch_in_use()) is None:
-            epoch = self._start.epoch + self._has_left_its_pass()
-        return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
+        return asdict(self._state())
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
@@ -233,9 +231,20 @@ class EpochLoader:
     def __getstate__(self) -> dict[str, Any]:
         """A copy has the position, and none of the iterators."""
         self._catch_up()
+        state = None if self._is_led else self._state()
         self._move_past_finished()
         fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None, "_first": None}
-        return self.__dict__ | fresh | {"_settled": self._position()}
+        return self.__dict__ | fresh | {"_settled": self._position(), "_to_load": state}
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        self.__dict__.update(fields)
+        if (state := self.__dict__.pop("_to_load", None)) and state != self._edge(self._start.epoch):
+            EpochLoader.load_state_dict(self, asdict(state))
+
+    def _state(self) -> Position:
+        if (epoch := self._readers.epoch_in_use()) is None:
+            epoch = self._start.epoch + self._has_left_its_pass()
+        return self._position().with_loop_epoch(max(epoch, self._loop_epoch))
 
     def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
