@@ -296,6 +296,18 @@ def test_a_new_loader_may_begin_epoch_0_again_only_for_a_new_optimizer(open_data
         train_an_epoch(step)
 
 
+def test_nor_may_a_loader_of_a_new_dataset_but_after_a_trial(open_dataset):
+    def train(batches, step):
+        for _ in islice(EpochLoader(DataLoader(open_dataset(), 8)), batches):
+            step()
+
+    train(None, stepper())
+    train(6, step := stepper())
+    train(None, step)
+    with pytest.raises(reshuffle.EpochRepeated, match="keep one loader"):
+        train(None, step)
+
+
 def test_a_peek_at_all_of_a_short_epoch_does_not_end_the_pass_around_it(open_dataset, order):
     loader, step, trained = EpochLoader(DataLoader(open_dataset(), 60)), stepper(), []
     for batch in loader:

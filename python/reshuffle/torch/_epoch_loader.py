@@ -32,6 +32,8 @@ from reshuffle.torch._stock_lightning import Resume, current_resume
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
 _trained_on_first_epoch: Any = WeakIdKeyDictionary()
+# The same for any dataset of one job, worker and local rank, once that is most of the epoch and so no trial.
+_trained_on_most_of_it: dict[tuple[str, str, int], Any] = {}
 
 
 class EpochLoader:
@@ -55,7 +57,9 @@ class EpochLoader:
         whole, short = divmod(self.dataset._whole_length(), self.batch_size)
         self._length = (whole + bool(short and not loader.drop_last)) * self._machines
         self._readers = Readers()
-        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, None)
+        self._samples = self._job, self.dataset._socket, self.dataset._ranks.local_rank
+        earlier = _trained_on_most_of_it.get(self._samples)
+        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, earlier)
         # Where a new iterator starts, and the position for as long as none has been trained on.
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
@@ -419,6 +423,7 @@ class EpochLoader:
         # A new loader starts at epoch 0. That is right for a new model, and a repeat for the same one.
         if self._start.epoch:
             _trained_on_first_epoch.pop(self.dataset, None)
+            _trained_on_most_of_it.pop(self._samples, None)
         elif reader.trained and (optimizer := last_optimizer()):
             if self._earlier_optimizer and self._earlier_optimizer() is optimizer:
                 raise epoch_repeated(
@@ -426,6 +431,8 @@ class EpochLoader:
                 )
             if reader.trained > PEEK_BATCHES:
                 _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
+                if 2 * reader.trained > self._length:
+                    _trained_on_most_of_it[self._samples] = weakref.ref(optimizer)
 
 
 @dataclass
