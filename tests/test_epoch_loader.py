@@ -365,6 +365,23 @@ def test_an_optimizer_is_found_though_the_collector_is_frozen(open_dataset):
         gc.unfreeze()
 
 
+@pytest.mark.parametrize("way", ["max_norm", "mask"])
+def test_a_forward_pass_that_writes_to_its_weights_is_no_update(open_dataset, way):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    embedding = torch.nn.Embedding.from_pretrained(
+        torch.ones(5, 2), False, max_norm=2 if way == "max_norm" else None
+    )
+    embedding.weight.data[2:] = 9
+    _optimizer = torch.optim.SGD([*model.parameters(), embedding.weight])
+    for number, batch in enumerate(islice(loader, 5)):
+        if way == "mask":
+            embedding.weight.data[0] = 0
+        (model(**batch)["loss"] + embedding(torch.tensor(number)).sum()).backward()
+        assert samples_before(loader) == 0
+    model.weight.data += 1
+    assert samples_before(loader) == 40
+
+
 def test_a_position_from_before_the_first_gradient_leaves_out_its_batch(open_dataset, order):
     loader, _optimizer = EpochLoader(DataLoader(open_dataset(), 8)), torch.optim.SGD(Model().parameters())
     states = [loader.state_dict() for _ in islice(loader, 1)]

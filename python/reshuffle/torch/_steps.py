@@ -19,6 +19,10 @@ from reshuffle.torch._shared import Shared
 from reshuffle.torch._variables import parts_of, variables_of
 
 INTEGERS_BY_SIZE = {2: torch.int16, 4: torch.int32, 8: torch.int64}
+EMBEDDINGS = (torch.nn.Embedding, torch.nn.EmbeddingBag)
+
+# By each parameter's `id`, and its kind.
+Checksums = dict[tuple[Any, ...], torch.Tensor]
 
 # A wrapper may fetch on one thread while another steps or saves.
 WORK_LOCK = threading.RLock()
@@ -129,12 +133,15 @@ class FirstStep:
     def __init__(self) -> None:
         # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
         # on to a tuple that another thread is still filling, which then fails.
-        classes = [Optimizer]
+        classes: list[type] = [Optimizer, *EMBEDDINGS]
         for kind in classes:
             classes += kind.__subclasses__()
         found = gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
         optimizers = {id(it): it for it in found if issubclass(type(it), Optimizer)}.values()
         self._optimizers = [weakref.ref(it) for it in optimizers]
+        embeddings = (vars(it) for it in found if issubclass(type(it), EMBEDDINGS))
+        # The `id` of each weight that a forward pass writes to.
+        self._self_changing = {id(it["_parameters"].get("weight")) for it in embeddings if it.get("max_norm")}
         self._before = self._gradients()
         self._trained: list[weakref.ref[Any]] | None = None
         self.note_weights()
@@ -149,12 +156,13 @@ class FirstStep:
         if self._trained is None and self._optimizers and (leaves := _leaves(losses)):
             self._trained = [weakref.ref(it) for it in leaves]
             self._trained_before = _weights(leaves)
+            self._self_changing |= _changed(self._weights_before, self._trained_before)
 
     def may_step_on_copies(self) -> bool:
         """As under ZeRO, whose optimizer shows no gradients before its first step."""
         now = _weights(trained := self._trained_weights())
         self._trained_before = self._trained_before or now  # none are read in a dry run
-        return bool(trained) and not _differ(self._trained_before, now) and self.has_optimizer()
+        return bool(trained) and not self._is_update(self._trained_before, now) and self.has_optimizer()
 
     @uncompiled
     def has_gradients(self) -> bool:
@@ -168,7 +176,12 @@ class FirstStep:
     @uncompiled
     def has_been_bypassed(self) -> bool:
         """Whether the weights have changed. With no step, the loop then updates them by hand."""
-        return _differ(self._weights_before, _weights(self._parameters()))
+        return self._is_update(self._weights_before, _weights(self._parameters()))
+
+    def _is_update(self, before: Checksums, now: Checksums) -> bool:
+        """Goes by the weights that no forward pass writes to, if there are any."""
+        others = {key: it for key, it in now.items() if key[0] not in self._self_changing}
+        return _differ(before, others or now)
 
     def _trained_weights(self) -> list[Any]:
         return [weights for it in self._trained or () if (weights := it()) is not None]
@@ -189,7 +202,7 @@ class UpdatesByHand:
     def __init__(self) -> None:
         self._count = 0
         self._trained: list[weakref.ref[Any]] | None = None
-        self._weights: dict[object, torch.Tensor] = {}
+        self._weights: Checksums = {}
         self._has_missed_one = False
 
     def watch(self) -> None:
@@ -249,9 +262,9 @@ def _leaves(losses: Iterable[Any]) -> list[Any]:
     return [it for it in leaves if type(it) in (torch.Tensor, torch.nn.Parameter)]
 
 
-def _weights(parameters: Iterable[Any]) -> dict[object, torch.Tensor]:
+def _weights(parameters: Iterable[Any]) -> Checksums:
     """A checksum of each parameter. Its version would not do, since a write to `.data` passes it by."""
-    weights: dict[object, torch.Tensor] = {}
+    weights: Checksums = {}
     for parameter in () if _is_recorded() else parameters:
         if _is_plain(it := _own_shard(parameter)):
             bits = it.detach().view(-1).view(INTEGERS_BY_SIZE[it.element_size()])
@@ -259,8 +272,12 @@ def _weights(parameters: Iterable[Any]) -> dict[object, torch.Tensor]:
     return weights
 
 
-def _differ(before: dict[object, torch.Tensor], now: dict[object, torch.Tensor]) -> bool:
+def _differ(before: Checksums, now: Checksums) -> bool:
     return any(key in before and not torch.equal(it, before[key]) for key, it in now.items())
+
+
+def _changed(before: Checksums, now: Checksums) -> set[int]:
+    return {key[0] for key, it in now.items() if _differ(before, {key: it})}
 
 
 def _own_shard(parameter: Any) -> Any:
