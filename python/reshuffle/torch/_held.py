@@ -16,7 +16,7 @@ from typing import Any
 import torch
 
 from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer
-from reshuffle.torch._private import count_nodes, uncompiled
+from reshuffle.torch._private import count_nodes, uncompiled, uses_of_weights
 from reshuffle.torch._variables import Array, Opaque, as_array, parts_of, read_since, variables_of
 
 # How far up the stack to look for copies.
@@ -35,6 +35,8 @@ class Batch(Opaque):
         self.sizes = {shape[0] for shape in self.shapes if shape}
         self.nodes = count_nodes()
         self.is_for_gradients = torch.is_grad_enabled()
+        self.is_in_graph = False
+        """Whether the backward pass that is about to run comes from its forward pass."""
         self.containers = (list, tuple, dict, type(batch))
         self.had_by: set[Consumer] = set()
         """The code that had it at the latest fetch."""
@@ -79,7 +81,7 @@ class Batch(Opaque):
         return None if last.is_for_statement or frame in self.frames else last
 
     def may_be_held(self) -> bool:
-        return self.is_alive() or self.handed_on_to() is not None
+        return self.is_in_graph or self.is_alive() or self.handed_on_to() is not None
 
 
 class Held(Opaque):
@@ -93,6 +95,8 @@ class Held(Opaque):
         self.ahead: int | None = None
         """How many batches of the first burst lie beyond the one last worked on, if that is evident."""
         self.ahead_at_step: int | None = None
+        self.least_lead = 0
+        """How many batches the loop's graph has shown it to hold, in two bursts."""
         self.alive = 0
         """How many of the latest batches were held, as work on the latest burst began. 0 if not known."""
         self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
@@ -122,14 +126,15 @@ class Held(Opaque):
         self._batches.append(new)
 
     @uncompiled
-    def see_work(self, *, is_open: bool, is_step: bool, passes: int, steps: int) -> None:
+    def see_work(self, losses: Iterable[Any] | None, *, is_open: bool, passes: int, steps: int) -> None:
         """Call it before a backward pass, which frees its batch. The counts are those of earlier bursts."""
-        if self._burst > 1 and self._batches and self._batches[-1].is_for_gradients:
-            self._forget_evaluated()
-        burst, self._burst, self._evaluated = self._burst, 0, 0
+        is_step = losses is None
+        if self._burst and len(self._batches) > 1:
+            self._batches[-2].is_in_graph = losses is not None and self._has_fetched_after_forward(losses)
+        burst, evaluated, self._burst, self._evaluated = self._burst, self._evaluated, 0, 0
         if burst:
             self._bursts_left -= 1
-            alive = [it.may_be_held() for it in reversed(self._batches)][1:]
+            alive = [it.may_be_held() for it in reversed(self._batches)][1:] + [False] * bool(evaluated)
             self.alive = 1 + alive.index(False) if False in alive else 0
             if self._bursts_left:
                 self._judge_first(burst, is_open)
@@ -137,6 +142,8 @@ class Held(Opaque):
                 self._judge_second(burst, passes, steps)
         elif self.ahead and self._bursts_left == 1 and not is_step:
             self.ahead = self._count_ahead()
+        for batch in self._batches:
+            batch.is_in_graph = False
         # A compiled step is seen only later, when the loop may have its next batch.
         if is_step:
             self.ahead_at_step = self.ahead
@@ -153,6 +160,14 @@ class Held(Opaque):
                 self._batches.remove(batch)
                 self._burst, self._evaluated = self._burst - 1, self._evaluated + 1
 
+    def _has_fetched_after_forward(self, losses: Iterable[Any]) -> bool:
+        """Whether these losses used the weights only between the last two fetches."""
+        before, latest = self._batches[-2], self._batches[-1]
+        if before.nodes == latest.nodes or not (uses := uses_of_weights(losses)):
+            return False
+        is_between = before.nodes <= min(uses) and max(uses) < latest.nodes
+        return is_between and not latest.is_among(parts_of(self._read_since_fetch(), latest.containers))
+
     def _judge_first(self, burst: int, is_open: bool) -> None:
         self._first_burst, self._may_have_held = burst, self.may_hold()
         self._may_be_wrapped = self._may_have_held and self._is_wrapped()
@@ -161,7 +176,7 @@ class Held(Opaque):
         elif not self._may_have_held:
             self._bursts_left = int(burst > 1)
             self._batches.clear()
-        elif ahead := self._count_ahead():
+        elif ahead := self._count_ahead() or int(self._batches[-2].is_in_graph):
             self.is_holding, self.ahead = True, ahead
         elif is_open and self._only_keeps_the_one_before():
             self._bursts_left = 0
@@ -175,6 +190,7 @@ class Held(Opaque):
         elif self._may_have_held and self.may_hold():
             # Not so a loop that keeps every batch, nor one that gathers several for a single step.
             self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
+            self.least_lead = int(self._batches[-2].is_in_graph)
         else:
             self.is_holding = False
 

@@ -78,7 +78,7 @@ class Pace:
 
     @property
     def _lead(self) -> int:
-        return max(self._first_burst - self._usual_burst, 0) if self._bursts else 0
+        return max(self._first_burst - self._usual_burst, self.held.least_lead) if self._bursts else 0
 
     @property
     def _latest_work(self) -> tuple[int, int]:

@@ -29,6 +29,27 @@ def has_dispatch_mode() -> bool:
     return _dispatch_modes() > 0
 
 
+def graph_of(losses: Iterable[Any]) -> list[Any]:
+    nodes = [node for it in losses if (node := getattr(it, "grad_fn", None)) is not None]
+    seen = set(nodes)
+    for node in nodes:
+        for other, _ in node.next_functions:
+            if other is not None and other not in seen:
+                seen.add(other)
+                nodes.append(other)
+    return nodes
+
+
+def is_leaf(node: Any) -> bool:
+    return type(node).__name__ == "AccumulateGrad"
+
+
+def uses_of_weights(losses: Iterable[Any]) -> list[int]:
+    """What `count_nodes` stood at whenever the forward pass of these took a weight."""
+    uses = (it for it in graph_of(losses) if any(is_leaf(other) for other, _ in it.next_functions))
+    return [it._sequence_nr() for it in uses if hasattr(it, "_sequence_nr")]
+
+
 def uncompiled(function: Callable[P, T]) -> Callable[P, T]:
     """Keeps `torch.compile` out of a function that a compiled one may come to call."""
     disabled: Callable[P, T] = _disable(function)

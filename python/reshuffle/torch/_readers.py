@@ -178,9 +178,7 @@ class Readers:
     def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
             pace = reader.pace
-            pace.held.see_work(
-                is_open=reader.is_open, is_step=losses is None, passes=pace.passes, steps=pace.rounds
-            )
+            pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
         if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 

@@ -14,7 +14,14 @@ import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import callers, is_called_from
-from reshuffle.torch._private import call_before_backward, has_dispatch_mode, is_in_backward, uncompiled
+from reshuffle.torch._private import (
+    call_before_backward,
+    graph_of,
+    has_dispatch_mode,
+    is_in_backward,
+    is_leaf,
+    uncompiled,
+)
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._variables import parts_of, variables_of
 
@@ -248,14 +255,7 @@ def _held_by_callers() -> list[Any]:
 
 
 def _leaves(losses: Iterable[Any]) -> list[Any]:
-    nodes = [node for it in losses if (node := getattr(it, "grad_fn", None)) is not None]
-    seen = set(nodes)
-    for node in nodes:
-        for other, _ in node.next_functions:
-            if other is not None and other not in seen:
-                seen.add(other)
-                nodes.append(other)
-    leaves = (it.variable for it in nodes if type(it).__name__ == "AccumulateGrad")
+    leaves = (it.variable for it in graph_of(losses) if is_leaf(it))
     # A module swaps the tensors of other kinds as it moves them, or all, which a weak reference prevents.
     if torch.__future__.get_swap_module_params_on_conversion():
         return []
