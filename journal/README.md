@@ -140,6 +140,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
+- [Copies that a loop had joined were trained on again](bug-joined-copies-were-trained-again.md)
 - [A forward pass passed for an update by hand](bug-a-forward-pass-passed-for-an-update.md)
 - [Every new dataset began at epoch 0](bug-every-new-dataset-began-at-epoch-0.md)
 - [A pickled loader began its epoch again](bug-a-pickled-loader-began-again.md)

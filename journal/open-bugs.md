@@ -11,7 +11,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
 | `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
 | `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
-| `test_a_loop_may_join_batches_that_a_wrapper_has_copied` | The last copy is made after the loader's look, so the loop [seems to have only earlier batches](bug-wrappers-that-were-misjudged.md), as under a prefetcher. |
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |

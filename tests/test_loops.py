@@ -701,6 +701,16 @@ def test_a_loop_may_join_batches_that_a_wrapper_has_copied(dataset):
     assert not loop.wrong_states()
 
 
+@pytest.mark.parametrize("size", [2, 3, 4])
+def test_a_loop_may_join_batches_that_a_wrapper_has_copied_and_fetched_ahead(dataset, size):
+    loop = Loop(EpochLoader(DataLoader(dataset, 4)))
+    batches = ahead(loop.loader, on_device)
+    while group := list(islice(batches, size)):
+        plain(loop, joined(group), 0)
+    del loop.saved[-4:]
+    assert not loop.wrong_states()
+
+
 def test_a_for_statement_may_train_on_the_batch_before(dataset):
     loop, before = Loop(EpochLoader(DataLoader(dataset, BATCH))), None
     for batch in loop.loader:

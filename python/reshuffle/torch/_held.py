@@ -31,7 +31,7 @@ class Batch(Opaque):
     def __init__(self, batch: object) -> None:
         parts = parts_of([batch])
         arrays = [array for it in parts if (array := as_array(it))]
-        self.shapes = {it.shape for it in arrays}
+        self.shapes, self.parts = {it.shape for it in arrays}, len(arrays)
         self.sizes = {shape[0] for shape in self.shapes if shape}
         self.nodes = count_nodes()
         self.is_for_gradients = torch.is_grad_enabled()
@@ -249,7 +249,7 @@ class Held(Opaque):
         if batches[0].is_among(own):
             ahead = _first_among(batches, parts_of(self._read_since_fetch()))
             return 1 if ahead is None else ahead
-        if not self._is_wrapped():
+        if not self._is_wrapped() or self._has_gathered_a_copy(own):
             return None
         sizes = {array.shape[0] for it in own if (array := as_array(it)) and array.shape}
         for ahead, batch in enumerate(batches):
@@ -262,6 +262,20 @@ class Held(Opaque):
             if last and last.code in at_work and batch.sizes & sizes:
                 return ahead
         return None
+
+    def _has_gathered_a_copy(self, own: list[Any]) -> bool:
+        """Whether a list of the loop's has the batch before the latest, and then what looks like that one.
+
+        A wrapper makes its copy only after the look at a fetch.
+        """
+        before, latest = self._batches[-2], self._batches[-1]
+        for group in (it for it in own if type(it) is list and len(it) > 1):
+            arrays = [array for it in parts_of(group[-1:], latest.containers) if (array := as_array(it))]
+            is_new = not any(it.has_gradient or _is_of(list(self._batches), it) for it in arrays)
+            is_like = len(arrays) == latest.parts and {it.shape for it in arrays} == latest.shapes
+            if is_new and is_like and before.is_among(parts_of(group[-2:-1], latest.containers)):
+                return True
+        return False
 
     def _is_wrapped(self) -> bool:
         """Whether other code than that at work has fetched the latest batch, and had the one before."""
