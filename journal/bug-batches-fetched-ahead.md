@@ -49,6 +49,12 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 The last pair was right on the left before this fix, and wrong on the right. No rule serves both: `for batch in loader: save(); train(batch)` and `for batch in loader: extract(batch); save()` are the same at their first `save`.
 An error there would refuse the first of them. The fix stays, since a miss is worse than a repeat of three batches.
 
+Nor does the place of the `save` settle it. A loop that puts its first batch in a list and saves may be extracting, or gathering for its first step.
+
+Another optimizer's step could be made to wait for any backward pass that reached only other weights. But a model that steps on each batch, beside a probe that accumulates on the same ones, makes the same calls, and the model would then repeat batches.
+
+To raise wherever two readings differ would refuse the right-hand column, which has the commonest loops. And the choice cannot be left to the resume, which must hand out a batch before it sees any work.
+
 A pass with only one or two bursts shows too little of the rate of work, if that varies from batch to batch.
 The opposite answers were tried for wrappers, and [put plain loops wrong](bug-batches-passed-over.md). Only following each batch's data through the wrapper's copies could part them. A tensor subclass that did so was tried. It lost the batch in a `copy_` into a buffer and in a trip through numpy, as prefetchers make them,
 and `torch.compile` crashed on it.

@@ -5,6 +5,7 @@ Another batch size stands in for another number of machines: both change how man
 
 import gc
 import json
+import os
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -963,6 +964,31 @@ def log_the_next_epoch_on_some_ranks(rank, socket):
 
 def test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch(up, tmp_path):
     run_group(tmp_path, log_the_next_epoch_on_some_ranks, [up(1).socket("w0")] * 2)
+
+
+SENT_PROGRAM = """
+loader = after_batches_that_took_no_step(Dataset(socket, tail="pad", transform=lambda key, _: key))
+for epoch in range(loader.next_epoch, EPOCHS):
+    lengths.append(loader.next_pass_length())
+    break
+"""
+
+
+def run_with_the_source_on_one_rank(folder, rank, socket):
+    """As under Ray, which sends a function to other machines without its file."""
+    (own := folder / f"machine{rank}").mkdir()
+    os.chdir(own)
+    if rank == 0:
+        (own / "sent.py").write_text(SENT_PROGRAM)
+    lengths = []
+    names = {name: it for name, it in globals().items() if not name.startswith("__")}
+    exec(compile(SENT_PROGRAM, "sent.py", "exec"), names | {"socket": socket, "lengths": lengths})
+    (folder / f"{rank}.json").write_text(json.dumps(lengths))
+
+
+def test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source(up, tmp_path):
+    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
 
 
 def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):

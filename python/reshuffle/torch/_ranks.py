@@ -10,6 +10,7 @@ from typing import Any
 import torch.distributed as dist
 
 from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
+from reshuffle.torch._source import missing_files, share_files
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -35,9 +36,11 @@ class Ranks:
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE)), group)
-        _check_one_job(places)
-        names = [name for name, _ in places]
+        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE), missing_files()), group)
+        _check_one_job([it[:2] for it in places])
+        if missing := {file for *_, files in places for file in files}:
+            share_files(missing, group)
+        names = [name for name, *_ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
 
     @classmethod

@@ -7,8 +7,26 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 from types import FrameType, FunctionType
+from typing import Any
+
+import torch.distributed as dist
 
 from reshuffle.torch._loader import callers
+
+
+def missing_files() -> set[str]:
+    """The callers' whose source is not here, as where Ray has sent a function."""
+    files = {it.f_code.co_filename: it.f_globals for it in callers()}
+    return {it for it, names in files.items() if not (it.startswith("<") or linecache.getlines(it, names))}
+
+
+def share_files(files: set[str], group: "dist.ProcessGroup | None") -> None:
+    """Gives each rank those that any has, since all must judge the program alike. A collective call."""
+    by_rank: list[Any] = [None] * dist.get_world_size(group)
+    dist.all_gather_object(by_rank, {it: linecache.getlines(it) for it in files}, group)
+    for file in files:
+        if not linecache.getlines(file) and (lines := max((it[file] for it in by_rank), key=len)):
+            linecache.cache[file] = sum(map(len, lines)), None, lines, file
 
 
 def is_start_of_a_loop(attribute: str) -> bool:

@@ -1,0 +1,14 @@
+# Ranks without the program's source got other passes
+
+Found by a tester of the clients. Case: `ray_ranks_without_the_source`.
+
+**How it showed.** Under Ray, after a resume from an epoch's end whose last batch had had no step, the ranks on the head got a short pass of their own and the others a long one. The job hung, at every retry.
+
+**Cause.** [The source decides](bug-a-resume-cost-an-epoch.md) which it is, and Ray sends a function to other machines without its file.
+
+**Fix.** When ranks exchange their workers' names, each also names the callers' files that it lacks. Those that have such a file then send it. If none has, all judge alike too.
+Bytecode would need no exchange, but it differs with each version of Python, and three judgements now rest on the source.
+
+**Cost.** The callers' files are read when a dataset learns its ranks, and there is one more collective call if any is missing. A dataset that is given `local=` asks no group, and so shares nothing.
+
+**Test.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` in `test_epoch_loader.py`.
