@@ -885,3 +885,31 @@ def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_
     with pytest.raises(TimeoutError):
         new.connect("w0").epoch(0, 12)
     assert earlier.worker_status("w0")["presence"] == "absent"
+
+
+def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come(
+    up, corpus, tmp_path
+):
+    cluster, head = up(4), ["m0", "w0"]
+    cluster.epoch(1)
+    for name in head:
+        cluster.kill(name)
+        shutil.copytree(cluster.nodes[name]["dir"], tmp_path / name, ignore=shutil.ignore_patterns("*.sock"))
+        cluster.restart(name)
+    cluster.epoch(2)
+    cluster.command("members", "remove", "w3")
+    cluster.epoch(3, rest := ["w0", "w1", "w2"])
+    for name in ("m0", "r0", "s0", *cluster.workers):
+        cluster.kill(name)
+    for name in head:
+        shutil.rmtree(cluster.nodes[name]["dir"])
+        shutil.move(tmp_path / name, cluster.nodes[name]["dir"])
+    for name in ("r0", "s0", *head):
+        cluster.restart(name)
+    wait_until(lambda: cluster.worker_status("w0").get("presence") == "live", "w0 has come")
+    with pytest.raises(TimeoutError):
+        cluster.connect("w0").epoch(1, 6)
+    assert cluster.connect("w0").job() is None
+    for name in ("w1", "w2"):
+        cluster.restart(name)
+    assert_whole(cluster.epoch(1, rest), corpus)

@@ -29,6 +29,7 @@ const MAX_UNSEALED_TERMS: u64 = 1 << 16;
 pub struct Election {
     incarnation: Incarnation,
     phase: Phase,
+    has_ever_won: bool,
     /// Of the record and of every node heard. Above the record's, another master has led since.
     highest_term: Term,
     /// The latest that this master has made or heard of.
@@ -78,6 +79,7 @@ impl Election {
         Self {
             incarnation,
             phase,
+            has_ever_won: false,
             highest_term: recorded_term,
             proposal: None,
             withdrawn: None,
@@ -115,6 +117,7 @@ impl Election {
     fn enter(&mut self, phase: Phase, round: RoundState) {
         tracing::debug!(from = ?self.phase, to = ?phase, "the election moves on");
         (self.phase, self.round.state, self.confirmed) = (phase, round, None);
+        self.has_ever_won |= phase == Phase::Leading;
     }
 }
 
@@ -155,6 +158,7 @@ impl Master {
             has_quorum,
             waits_with_most: !has_quorum && self.hears_most_members(now),
             does_without_the_asker: false,
+            is_unproven: !self.election.has_ever_won && !self.record.is_blank(),
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),

@@ -49,6 +49,10 @@ impl Master {
                 links.push(link);
             }
         }
+        // A worker must know how far to trust what follows.
+        if !links.is_empty() {
+            self.announce_standing(now, out);
+        }
         for link in links {
             let spec = Box::new(self.record.state.spec.clone());
             self.order(link, Order::Welcome { spec, link: self.record.link.clone() }, out);

@@ -52,6 +52,10 @@ impl Search {
         self.present.is_some_and(|(standing, _)| !standing.has_quorum)
     }
 
+    pub fn is_unproven(&self) -> bool {
+        self.present.is_some_and(|(standing, _)| standing.is_unproven)
+    }
+
     /// Notes what the present master says of itself.
     pub fn set_standing(&mut self, now: Time, standing: Standing) {
         let unchanged = self.present.filter(|(last, _)| last.has_quorum == standing.has_quorum);
@@ -221,6 +225,7 @@ mod tests {
             has_quorum,
             has_settled_workers,
             waits_with_most: false,
+            is_unproven: false,
             does_without_the_asker: false,
             has_heard_of_another: false,
             progress,

@@ -1,0 +1,17 @@
+# A master and a worker on old disks served the past
+
+Found by a tester of the core. Case: `restored_head_serves_the_past`.
+
+**How it showed.** After a power cut, the machine of a job's only master and of one worker came back from a snapshot, some seconds before the rest. That worker described the job as it had been, with a member that was since removed,
+and handed out a slice of that membership. The others got slices of the present one.
+
+**Cause.** [A worker that has yet to catch up holds such answers back](bug-a-misled-worker.md), but did so only if it listed several masters. The only master was taken to know best.
+
+**Fix.** That holds only once it has won an election since it started. Until then its standing says that it is unproven, and its workers answer as those that list several do.
+To make every restarted worker wait for a quorum would have stopped one worker of two from reading on while the other is down, though the master has run throughout.
+
+A master with a blank record does not say so, since the workers of a new job describe it before the last of them has come. It has no slice to hand out.
+
+**Cost.** If the only master and a worker have both restarted, that worker serves its slice only once there is a quorum: after a power cut, once all workers are back or you have removed those that are lost. One more optional field in a standing.
+
+**Test.** `test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come` in `tests/test_two_masters.py`.
