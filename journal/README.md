@@ -208,7 +208,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
 - [A signal to stop was lost as a launch started over](bug-a-signal-lost-in-a-start-over.md)
-- [One worker that was left running stood for a whole job](bug-one-running-worker-stood-for-a-job.md)
 - [An honest roster passed for a forgery](bug-an-honest-roster-passed-for-a-forgery.md)
 - [A new job's workers served an earlier job](bug-a-new-jobs-workers-served-an-old-one.md)
 - [A snapshot from before the job ended its masters](bug-a-snapshot-from-before-the-job.md)

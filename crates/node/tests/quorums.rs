@@ -1382,38 +1382,15 @@ fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
     }
 }
 
+/// Whatever its trainers ask for. A new job beside one worker that was left running looks the same.
 #[test]
-fn a_job_with_one_running_worker_goes_on_once_the_trainers_of_the_wiped_ones_ask_for_its_epoch_or_the_next() {
-    for (is_running, asked, leads) in [(true, 5, true), (true, 6, true), (true, 0, false), (false, 5, false)]
-    {
-        let (mut stage, mut state) = (Stage::new(3, Default::default()), record().state);
-        state.release.as_mut().unwrap().epoch = 5;
-        let voter = if is_running { caught_up_in(RUN, 1) } else { Voter::default() };
-        stage.greet_as(W0, "w0", remembering(Some(state), None), voter);
-        for (link, name) in [(W1, "w1"), (W2, "w2")] {
-            stage.greet(link, name, WORKER);
-            stage.say(
-                link,
-                &ToMaster::Worker(WorkerReport { awaited_epoch: Some(asked), ..Default::default() }),
-            );
-        }
-        (0..2).for_each(|_| stage.answer_polls(&[W0, W1, W2]));
-        assert_eq!(stage.status().leads, leads, "{is_running}, {asked}");
-    }
-}
-
-#[test]
-fn a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running() {
+fn one_worker_that_has_run_throughout_restores_a_job_that_has_lost_its_other_disks() {
     let mut stage = Stage::new(3, Default::default());
     stage.greet_as(W0, "w0", remembering(Some(record().state), None), caught_up_in(RUN, 1));
     stage.greet(W1, "w1", WORKER);
     stage.greet(W2, "w2", WORKER);
     let mut job = (stage, vec![W0, W1, W2]);
     (0..2).for_each(|_| job.0.answer_polls(&job.1));
-    assert!(!tells_of_an_epoch(&job) && !job.0.status().leads);
-    assert!(job.0.status().next.unwrap().blocked.unwrap().contains("keep --force"));
-    job.0.say(OPERATOR, &change(&[], &[], true));
-    job.0.answer_polls(&job.1);
     assert!(tells_of_an_epoch(&job) && job.0.status().leads);
 }
 

@@ -171,9 +171,6 @@ pub struct WorkerReport {
     pub roll_call: Option<Box<RollCall>>,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
-    /// The epoch that some rank has asked for, while the worker knows of no release.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub awaited_epoch: Option<Epoch>,
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resuming: Option<CheckpointId>,

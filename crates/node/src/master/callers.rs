@@ -94,7 +94,7 @@ pub struct Votes {
     /// In which run and by which round, if it has.
     pub caught_up_in: Option<(RunId, RoundId)>,
     pub knows_other_masters: bool,
-    /// The run that its folder was of as it came, or that its trainers or an operator have since said to go on with.
+    /// The run that its folder was of as it came, or that an operator has since said to go on with.
     pub brought_run: Option<RunId>,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,

@@ -152,7 +152,7 @@ impl Master {
                     |name: &&String| self.workers[*name].votes.brought_run == self.record.state.run();
                 format!(
                     "this master's record is a copy from {}, and may be left from an earlier job; for a new job, \
-                     stop their workers, and empty those folders and the master's{}; or go on from that folder by \
+                     empty those folders and the master's{}; or go on from that folder by \
                      `reshuffle members RUN keep --force`",
                     some_of(members.iter().filter(has_it)),
                     if self.ledger.is_shared() {

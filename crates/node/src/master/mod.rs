@@ -283,7 +283,6 @@ impl Master {
         (self.decided_at, self.has_news) = (now, false);
         self.watch_for_silence(now, out);
         self.review_doubt(now);
-        self.let_trainers_vouch();
         self.launch_if_all_have_come(now, out);
         let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
         self.gathering_until.take_if(|until| now >= *until || all_have_reported);

@@ -6,18 +6,13 @@
 
 use std::time::Duration;
 
-use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::{JobState, Order, Progress, Seal, Term},
     election::Voter,
     status::EventKind,
 };
 
-use super::{
-    GATHER_FOR, Master,
-    callers::{Votes, WorkerSlot},
-    election::MAX_COUNT,
-};
+use super::{GATHER_FOR, Master, callers::WorkerSlot, election::MAX_COUNT};
 use crate::{Outbox, Time, machine::ms, names::some_of};
 
 /// A worker that is turned away calls again sooner than this, even if other addresses are silent.
@@ -168,37 +163,18 @@ impl Master {
         None
     }
 
-    /// Whether the record is only a copy from under half of the workers. Those may be left from an earlier run, even if
-    /// they still run, so nobody is told of its epoch, and nothing is decided. A master that objects to a new job
-    /// refuses it instead.
+    /// Whether the record is only a copy from under half of the workers' folders, none of which is known to be in use.
+    /// Those may be left from an earlier run, so nobody is told of its epoch, and nothing is decided. A master that
+    /// objects to a new job refuses it instead.
     pub(super) fn may_be_left_over(&self) -> bool {
         let is_a_copy = self.record.term == 0 && self.launch.is_none();
         let Some(run) = self.record.state.run().filter(|_| is_a_copy) else { return false };
-        let brings = |votes: &Votes| votes.brought_run == Some(run) || votes.is_caught_up();
-        let bringers = self.workers.values().filter(|it| it.rights.is_required && brings(&it.votes));
+        let bringers =
+            self.workers.values().filter(|it| it.rights.is_required && it.votes.brought_run == Some(run));
         bringers.count() * 2 < self.electorate.required().len()
             && !self.takes_doubtful_copies
             && self.objection_to_founding().is_none()
-    }
-
-    /// While one worker of the copy's run still runs, trainers that ask for its epoch or the next speak for a worker
-    /// that has lost its disk. A new job's ask for epoch 0, so that counts only if it would have these members too.
-    pub(super) fn let_trainers_vouch(&mut self) {
-        let state = &self.record.state;
-        let Some(release) = state.release.as_ref().filter(|_| self.record.term == 0) else { return };
-        if !self.workers.values().any(|slot| slot.votes.is_caught_up()) {
-            return;
-        }
-        let is_like_a_new_job = self.has_only_given_members(state);
-        let goes_on = |epoch: Epoch| {
-            epoch.checked_sub(release.epoch).is_some_and(|ahead| ahead <= 1)
-                && (epoch > 0 || is_like_a_new_job)
-        };
-        for slot in self.workers.values_mut() {
-            if slot.report.as_ref().and_then(|report| report.awaited_epoch).is_some_and(goes_on) {
-                slot.votes.brought_run = state.run();
-            }
-        }
+            && !self.workers.values().any(|slot| slot.votes.is_caught_up())
     }
 
     /// At an operator's word.

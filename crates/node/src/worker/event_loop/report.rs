@@ -61,10 +61,6 @@ impl Worker {
             saved_roster: self.record.saved_roster(),
             roll_call: self.master.roll_call(now).map(Box::new),
             asking,
-            awaited_epoch: self
-                .trainers
-                .awaited_epoch()
-                .filter(|_| state.is_none_or(|it| it.job.release.is_none())),
             resuming: resuming.flatten(),
             asks_early: self.trainers.early_start().is_some(),
             asked_ago: self.trainers.asked_ago(now),

@@ -28,7 +28,7 @@ mod validation;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use reshuffle_plan::{Epoch, Portion, SampleId};
+use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
@@ -205,11 +205,6 @@ impl TrainerSessions {
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
     pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
         self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
-    }
-
-    /// The epoch that one of the local ranks has asked for.
-    pub fn awaited_epoch(&self) -> Option<Epoch> {
-        self.barrier.first_ask().map(|ask| ask.portion.epoch)
     }
 
     /// The epoch that trainers still read, after a later one was released on a request that they had taken back.
