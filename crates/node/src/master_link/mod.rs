@@ -194,7 +194,10 @@ impl MasterLink {
             Order::Refused(line) => out.fail(line),
             order @ Order::OtherCorpus { .. } => return Some(order),
             Order::WrongJob(line) => self.pass_over(now, line, out),
-            Order::NameIsTaken => self.voter.was_turned_away = true,
+            Order::NameIsTaken => {
+                self.voter.was_turned_away = true;
+                return Some(Order::NameIsTaken);
+            }
             Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),
             Order::Standing(Standing { job, .. }) if self.is_other_job(job) => {
                 self.pass_over(now, OTHER_JOB.into(), out)

@@ -116,6 +116,8 @@ impl Worker {
                 self.welcome(now, *spec, out);
             }
             Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
+            // Each hello of ours would cut the holder of the name off from that relay.
+            Order::NameIsTaken => self.receiver.transport.set_relays(now, Vec::new(), out),
             Order::Direct(directive) => self.take_directive(now, *directive),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),

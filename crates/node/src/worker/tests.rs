@@ -782,6 +782,23 @@ fn after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused() {
 }
 
 #[test]
+fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    let serve = |stage: &mut Stage| {
+        stage.welcome();
+        stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+        stage.last_dialled(Role::Relay)
+    };
+    let relay = serve(&mut stage);
+    stage.say(relay, &FromRelay::Probed { number: 0 });
+    stage.order(Order::NameIsTaken);
+    stage.worker.closed(stage.now, relay, &mut stage.out);
+    (0..5).for_each(|_| stage.wait(200));
+    assert_eq!(stage.last_dialled(Role::Relay), relay);
+    assert_ne!(serve(&mut stage), relay);
+}
+
+#[test]
 fn hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks() {
     let disk = disk_with_the_corpus();
     let direct = |stage: &mut Stage| {
