@@ -31,7 +31,11 @@ use super::{
     wait::{FIRST_NOTICE_AFTER, Wait},
 };
 use crate::{
-    advice::Adviser, cluster::claim_port, corpus::describe_validation, indexing, logging, units::show_bytes,
+    advice::Adviser,
+    cluster::claim_port,
+    corpus::{CorpusSpec, describe_validation},
+    indexing, logging,
+    units::show_bytes,
 };
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -185,16 +189,17 @@ impl Launch {
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
+        let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
         let is_new = found.manifest.is_none();
         if is_new && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
-            found.indexing = Some(thread::spawn(move || launch.index(&roles)));
+            let earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
+            found.indexing = Some(thread::spawn(move || launch.index(&roles, &earlier_jobs)));
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
         }
         let Some(manifest) = &found.manifest else { return Ok(Progress::Indexing) };
-        let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
         let mut earlier_jobs = earlier_jobs.clone();
         earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
         let under = |recorded| {
@@ -318,7 +323,7 @@ impl Launch {
     }
 
     /// Indexes the corpus, or checks that the index is up to date.
-    fn index(&self, roles: &Roles) -> Result<Manifest> {
+    fn index(&self, roles: &Roles, earlier_jobs: &[EarlierJob]) -> Result<Manifest> {
         let mut corpus = self.corpus();
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
@@ -333,6 +338,7 @@ impl Launch {
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
+                self.check_moved_corpus(&corpus, &manifest, earlier_jobs)?;
                 indexing::stage(&corpus, &manifest)?;
             }
             manifest
@@ -361,6 +367,31 @@ impl Launch {
             ));
         }
         Ok(manifest)
+    }
+
+    /// A job that resumes may never read its corpus, and so would pass its samples off as those of any other.
+    fn check_moved_corpus(
+        &self,
+        corpus: &CorpusSpec,
+        given: &Manifest,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<()> {
+        let resumes =
+            |it: &&EarlierJob| self.args.job.resuming(Some(it.job.scheme)).spec(given).id() == it.job.id;
+        let places = earlier_jobs.iter().filter(resumes).filter_map(|it| it.origin.as_ref()?.corpus.clone());
+        let (places, here) = (Vec::from_iter(places), self.request().origin.corpus);
+        if places.is_empty() || here.is_some_and(|here| places.contains(&here)) {
+            return Ok(());
+        }
+        let options = IndexOptions { refresh: true, has_begun: true, ..corpus.index_options() };
+        let path = corpus.default_manifest_path().with_added_extension("joining");
+        ensure!(
+            indexing::index(&corpus.location, &path, &options)?.digest() == given.digest(),
+            "{} is the manifest of another corpus than {}; drop --manifest, or give that corpus's",
+            given.path().display(),
+            corpus.location
+        );
+        Ok(())
     }
 
     /// Keeps a copy of the manifest for the nodes.
