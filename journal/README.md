@@ -199,6 +199,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A standby that had guessed at its job began another](bug-a-standby-began-another-job.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
+- [Nodes gave up for want of a manifest](bug-nodes-gave-up-for-a-manifest.md)
+- [`--manifest` passed the last corpus off as the next](bug-a-manifest-of-the-last-corpus.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
@@ -252,6 +254,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [A replaced worker starved its successor](bug-a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)

@@ -18,6 +18,7 @@ from test_two_masters import (
     slices_within,
     status_of,
 )
+from web_store import serving
 
 # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
 NO_SPARE = ("--spare", 0)
@@ -125,6 +126,102 @@ def test_a_sender_makes_a_damaged_manifest_anew(up, corpus, tmp_path):
         file.write(bytes(1000))
     assert_whole(cluster.epoch(7), corpus)
     assert cluster.exit_status("s0") is None
+
+
+@pytest.mark.parametrize("zeros", [0, 512, 100_000])
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_node_makes_a_manifest_anew_that_has_lost_its_start(up, corpus, tmp_path, name, zeros):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, name, "--manifest", manifest := index(tmp_path))
+    manifest.write_bytes(bytes(zeros) + manifest.read_bytes()[zeros:] if zeros else b"")
+    restart(cluster, name)
+    assert_goes_on(cluster, name, corpus)
+
+
+def test_another_file_that_starts_with_zeros_is_not_taken_for_a_manifest(corpus, tmp_path):
+    (tmp_path / "own.manifest").write_bytes(image := bytes(100_000) + b"a disk's image")
+    with pytest.raises(subprocess.CalledProcessError):
+        index(tmp_path)
+    assert (tmp_path / "own.manifest").read_bytes() == image
+
+
+def assert_goes_on(cluster, name, corpus):
+    def is_over():
+        return cluster.exit_status(name) is not None or all(slices_within(cluster, 7, cluster.workers, 1))
+
+    wait_until(is_over, f"{name} serves or exits")
+    assert cluster.exit_status(name) is None
+    assert_whole(cluster.epoch(7), corpus)
+
+
+def await_a_wait_or_exit(cluster, name):
+    wait_until(
+        lambda: "waiting for the corpus" in cluster.log.read_text() or cluster.exit_status(name) is not None,
+        f"{name} has missed the corpus",
+    )
+
+
+@pytest.mark.parametrize("mount_point_stays", [False, True])
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_node_with_no_manifest_waits_for_a_mount_in_mid_job(up, corpus, tmp_path, name, mount_point_stays):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+    away = (tmp_path / "corpus").rename(tmp_path / "away")
+    if mount_point_stays:
+        (tmp_path / "corpus").mkdir()
+    restart(cluster, name)
+    await_a_wait_or_exit(cluster, name)
+    away.rename(tmp_path / "corpus")
+    assert_goes_on(cluster, name, corpus)
+
+
+@pytest.mark.parametrize("change", [add_a_file, change_a_file])
+def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    undo = change(corpus, tmp_path / "corpus")
+    restart(cluster, "s0")
+    await_a_wait_or_exit(cluster, "s0")
+    undo()
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    write_corpus(tmp_path / "other", 50)
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    set_flag(cluster, "s0", "--corpus", tmp_path / "other")
+    restart(cluster, "s0")
+    assert wait_until(lambda: cluster.exit_status("s0"), "it exits") == 2
+
+
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_node_with_no_manifest_refuses_a_mistyped_corpus(up, tmp_path, name):
+    cluster = up(3)
+    set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+    set_flag(cluster, name, "--corpus", tmp_path / "typo")
+    restart(cluster, name)
+    assert wait_until(lambda: cluster.exit_status(name), "it exits") == 2
+
+
+@pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
+def test_a_node_with_no_manifest_waits_out_an_outage_of_the_store(up, folder, tmp_path, name, wiped):
+    corpus = {f"{number}.bin": bytes([number]) * 2000 for number in range(10)}
+    for key, sample in corpus.items():
+        (folder / key).write_bytes(sample)
+    with serving(folder) as server:
+        cluster, honest = up(3, *NO_SPARE, corpus=server.url + "/{0..9}.bin"), server.tamper
+        cluster.epoch(0)
+        set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+        server.tamper = lambda *_: (503, b"", {})
+        restart(cluster, name, wiped)
+        await_a_wait_or_exit(cluster, name)
+        server.tamper = honest
+        assert_goes_on(cluster, name, corpus)
 
 
 def leave_the_scheme_to_its_default(cluster):

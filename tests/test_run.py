@@ -468,6 +468,34 @@ def test_the_next_experiment_deletes_no_file_of_the_users(site, corpus, where, c
     assert machines[0].status()["spec"]["seed"] == (0 if code else 1)
 
 
+@pytest.mark.parametrize("other", ["a copy", "another", "a larger one"])
+def test_a_manifest_left_in_the_line_does_not_pass_the_last_corpus_off_as_the_next(
+    site, corpus, tmp_path, other
+):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("ab", "--manifest", "manifest"), 0, corpus)
+    finish(machines)
+    shutil.copytree(tmp_path / "corpus", tmp_path / "next")
+    flags = ("--manifest", "manifest", "--corpus", "next")
+    if other == "a copy":
+        train(site.launch("ab", *flags), 1, corpus)
+    else:
+        key = min(corpus)
+        (tmp_path / "next" / (key if other == "another" else "new")).write_bytes(bytes(len(corpus[key])))
+        assert_refused_by_all(site.launch("ab", *flags, command=["true"]), "--manifest")
+
+
+def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):
+    train(machines := site.launch("a"), 0, corpus)
+    finish(machines)
+    (stray := tmp_path / "corpus/stray").write_bytes(b"stray")
+    cache = {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], env=os.environ | cache, check=True)
+    assert_refused_by_all(site.launch("a", command=["true"]), "undo")
+    stray.unlink()
+    train(site.launch("a"), 1, corpus)
+
+
 def test_the_folders_own_manifest_can_be_given(site, corpus):
     train(machines := site.launch("a"), 0, corpus)
     finish(machines)

@@ -1,9 +1,11 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
+    cell::LazyCell,
     io::{IsTerminal, stderr},
     path::Path,
     sync::Mutex,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -14,6 +16,33 @@ use crate::{corpus::CorpusSpec, units::show_bytes};
 
 /// A log gets a line this often, where a terminal gets a bar.
 const LOG_EVERY: Duration = Duration::from_secs(5);
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
+/// or empty is a mistake on the command line, unless `is_known` to be a job's.
+pub fn outlasting_outages<T>(
+    is_known: impl Fn() -> bool,
+    attempt: impl Fn() -> Result<T, CorpusError>,
+) -> Result<T, CorpusError> {
+    let (is_known, mut last_line) = (LazyCell::new(is_known), String::new());
+    loop {
+        let began = Instant::now();
+        let line = match attempt() {
+            Err(error) if error.is_transient() => error.to_string(),
+            Err(error @ (CorpusError::NoCorpus { .. } | CorpusError::Empty { .. })) if *is_known => {
+                error.to_string()
+            }
+            outcome => return outcome,
+        };
+        if line != last_line {
+            tracing::warn!("waiting for the corpus: {line}");
+        }
+        last_line = line;
+        // An attempt may list all of a corpus.
+        thread::sleep(TRY_AGAIN_AFTER.max(began.elapsed()));
+    }
+}
 
 pub fn index(location: &Location, manifest: &Path, options: &IndexOptions) -> Result<Manifest, CorpusError> {
     with_progress(|progress| reshuffle_corpus::index(location, manifest, options, progress))
@@ -30,15 +59,20 @@ pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> 
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other
-/// rules, a refusal says how its job can go on.
+/// rules, a refusal says how its job can go on. If a change was indexed and then undone, that one holds again.
 pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
     let rules = corpus.selection.rules;
-    index(&corpus.location, path, &corpus.index_options()).map_err(|error| {
+    index(&corpus.location, path, &corpus.index_options()).or_else(|error| {
         match (&error, Manifest::open(earlier)) {
             (CorpusError::Unusable { .. }, Ok(earlier)) if !earlier.follows(rules) => {
-                error.after_change_of_rules(rules)
+                Err(error.after_change_of_rules(rules))
             }
-            _ => error,
+            (CorpusError::Changed { .. }, Ok(earlier))
+                if Manifest::open(path).is_ok_and(|it| it.digest() != earlier.digest()) =>
+            {
+                index_for(corpus, path, earlier.digest()).ok().flatten().ok_or(error)
+            }
+            _ => Err(error),
         }
     })
 }
@@ -57,14 +91,23 @@ pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, Corpu
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    if let Some(manifest) = take_back(path, digest) {
-        return Some(manifest);
-    }
+    try_to_remake(corpus, path, digest)
+        .inspect_err(|error| tracing::warn!("cannot index again: {error}"))
+        .ok()?
+}
+
+pub fn try_to_remake(
+    corpus: &CorpusSpec,
+    path: &Path,
+    digest: [u8; 32],
+) -> Result<Option<Manifest>, CorpusError> {
+    take_back(path, digest).map_or_else(|| index_for(corpus, path, digest), |manifest| Ok(Some(manifest)))
+}
+
+fn index_for(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
     with_progress(|progress| {
         reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, digest, progress)
     })
-    .inspect_err(|error| tracing::warn!("cannot index again: {error}"))
-    .ok()?
 }
 
 /// The job's manifest, if another job's has taken its place at `path`.

@@ -347,7 +347,13 @@ pub enum Order {
     /// To a worker that is about to be turned away: another process has its name.
     NameIsTaken,
     /// To a sender: as `Refused`, since its manifest has not this digest.
-    OtherCorpus { corpus: [u8; 32], line: String },
+    OtherCorpus {
+        corpus: [u8; 32],
+        line: String,
+        /// Where the job's corpus lies, once an epoch of it has been released.
+        #[serde(default)]
+        location: Option<String>,
+    },
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that

@@ -88,6 +88,8 @@ pub fn run(args: Args) -> Result<()> {
     }
     // A replacement is in a hurry, and need not list the corpus again: senders hash all that they read.
     // And a launch has only just listed it.
+    let is_the_jobs_corpus =
+        record.as_ref().is_some_and(|it| it.corpus.location == corpus.location.to_string());
     let recorded = record.map(|record| record.state.spec);
     let vouches = recorded.is_some() && !ledger.doubts_the_corpus();
     let is_recorded =
@@ -100,7 +102,13 @@ pub fn run(args: Args) -> Result<()> {
             return Ok(manifest);
         }
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
-        match (indexing::index(&corpus.location, &manifest_path, &options), &recorded) {
+        let index = || indexing::index(&corpus.location, &manifest_path, &options);
+        // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
+        let can_guess = !vouches && Manifest::open(&manifest_path).is_ok();
+        match (
+            if can_guess { index() } else { indexing::outlasting_outages(|| is_the_jobs_corpus, index) },
+            &recorded,
+        ) {
             // The record does not say which release began the job.
             (Err(error @ CorpusError::Unusable { .. }), _) if vouches => {
                 Err(error.after_change_of_rules(corpus.selection.rules))

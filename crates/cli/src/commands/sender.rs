@@ -1,13 +1,18 @@
-use std::{num::NonZeroU16, path::Path};
+use std::{num::NonZeroU16, path::Path, time::Duration};
 
 use anyhow::{Error, Result, anyhow};
 use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
 use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
-use reshuffle_shell::{InterfaceOptions, SenderThreads};
-use reshuffle_wire::access::Role;
+use reshuffle_shell::{InterfaceOptions, SenderThreads, operator, security::Security};
+use reshuffle_wire::{
+    access::Role,
+    control::{Order, ToMaster},
+};
 
 use super::node;
 use crate::{corpus::CorpusSpec, flags, host, indexing};
+
+const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +41,12 @@ pub fn run(args: Args) -> Result<()> {
     let (corpus, path) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-    let manifest = Manifest::open(&path).or_else(|_| indexing::index_to_join(&corpus, &path))?;
+    let at_hand = Manifest::open(&path);
+    let had_none = at_hand.is_err();
+    let manifest = at_hand.or_else(|_| {
+        let has_begun = || job_has_begun(&masters, network.security());
+        indexing::outlasting_outages(has_begun, || indexing::index_to_join(&corpus, &path))
+    })?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
@@ -51,11 +61,11 @@ pub fn run(args: Args) -> Result<()> {
             tracing::warn!("{error}");
         }
         Err(error @ CorpusError::BadManifest { .. }) => {
-            return Err(restart_with(manifest.digest(), &corpus, &path, error.into()));
+            return Err(restart_with(manifest.digest(), &corpus, &path, true, error.into()));
         }
         outcome => outcome?,
     }
-    let sizes = manifest.sizes().clone();
+    let (sizes, own_digest) = (manifest.sizes().clone(), manifest.digest());
     let reader = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
@@ -64,18 +74,46 @@ pub fn run(args: Args) -> Result<()> {
         SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool));
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
-        Some(digest) => restart_with(digest, &corpus, &path, error),
+        Some(digest) => {
+            let is_the_jobs = digest == own_digest
+                || had_none && sender.jobs_location() == Some(&corpus.location.to_string());
+            restart_with(digest, &corpus, &path, is_the_jobs, error)
+        }
         None => error,
     })
 }
 
-/// A manifest is no state: it can be made again. Returns `error` if the corpus does not give the job's.
-fn restart_with(digest: [u8; 32], corpus: &CorpusSpec, path: &Path, error: Error) -> Error {
-    match indexing::remake(corpus, path, digest) {
-        Some(_) => {
+fn job_has_begun(masters: &[String], security: &Security) -> bool {
+    let question = ToMaster::AskStanding { voided: None, follows: None };
+    let answers = operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN);
+    answers.iter().any(|answer| matches!(answer, Order::Standing(it) if it.progress.serial > 0))
+}
+
+/// A manifest is no state: it can be made again. If the corpus does not give that one, this waits for it to be put
+/// back if it `is_the_jobs`, and otherwise returns `error`.
+fn restart_with(
+    digest: [u8; 32],
+    corpus: &CorpusSpec,
+    path: &Path,
+    is_the_jobs: bool,
+    error: Error,
+) -> Error {
+    let remake = || match indexing::try_to_remake(corpus, path, digest) {
+        Ok(None) if is_the_jobs => Err(CorpusError::Unavailable {
+            name: corpus.location.to_string(),
+            cause: "it has changed since the job began, and must be put back".into(),
+        }),
+        outcome => outcome,
+    };
+    match indexing::outlasting_outages(|| is_the_jobs, remake) {
+        Ok(Some(_)) => {
             tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
             anyhow!("cannot start again: {}; restart this sender", host::restart())
         }
-        None => error,
+        Ok(None) => error,
+        Err(cause) => {
+            tracing::warn!("cannot index again: {cause}");
+            error
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     fmt, fs,
+    io::{BufReader, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -42,14 +43,17 @@ impl Manifest {
                 )
             })?;
         let mut header = [0; HEADER_BYTES];
+        let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
         if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(MAGIC) {
+            if has_lost_its_start(&file) {
+                return Err(bad("has lost its start"));
+            }
             return Err(CorpusError::unusable(
                 shown(path),
                 "is not a manifest",
                 "move it away, or use another path",
             ));
         }
-        let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
         let found = header[MAGIC.len()];
         let Some(rules) = Rules::of_version(found) else {
             return Err(CorpusError::OtherVersion {
@@ -155,6 +159,20 @@ impl Manifest {
 
     pub(crate) fn of_another_corpus(&self) -> CorpusError {
         CorpusError::BadManifest { path: self.path().into(), problem: "belongs to another corpus".into() }
+    }
+}
+
+/// Whether a file with no header may be replaced: it has only zeros, or zeros and then the end of a manifest.
+fn has_lost_its_start(file: &fs::File) -> bool {
+    if !file.metadata().is_ok_and(|it| it.is_file()) {
+        return false;
+    }
+    match BufReader::new(file).bytes().position(|byte| !matches!(byte, Ok(0))) {
+        Some(zeros) => {
+            zeros >= HEADER_BYTES
+                && [Rules::Current, Rules::First].into_iter().any(|rules| read_summary(file, rules).is_some())
+        }
+        None => true,
     }
 }
 

@@ -104,7 +104,9 @@ impl Master {
                 );
                 let is_mistaken = *term_seen == 0 && self.hears_quorum(now);
                 Some(if is_mistaken {
-                    Order::OtherCorpus { corpus: spec.corpus, line }
+                    let location =
+                        self.record.state.release.as_ref().map(|_| self.record.corpus.location.clone());
+                    Order::OtherCorpus { corpus: spec.corpus, line, location }
                 } else {
                     Order::WrongJob(line)
                 })

@@ -80,6 +80,7 @@ pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
     wanted_manifest: Option<[u8; 32]>,
+    jobs_location: Option<String>,
     sizes: SizeProfile,
     memory: Memory,
     master: MasterLink,
@@ -109,6 +110,7 @@ impl Sender {
             transport_kind: TransportKind::Relays,
             corpus: config.corpus,
             wanted_manifest: None,
+            jobs_location: None,
             sizes: config.sizes,
             memory: config.memory,
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
@@ -132,6 +134,11 @@ impl Sender {
     /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
     pub fn wanted_manifest(&self) -> Option<[u8; 32]> {
         self.wanted_manifest
+    }
+
+    /// After an exit for a manifest that is not that of a job under way: where the master has that job's corpus.
+    pub fn jobs_location(&self) -> Option<&str> {
+        self.jobs_location.as_deref()
     }
 
     /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
@@ -175,8 +182,8 @@ impl Sender {
                 self.repairs.configure(&link);
                 self.stream.abandon();
             }
-            Order::OtherCorpus { corpus, line } => {
-                self.wanted_manifest = Some(corpus);
+            Order::OtherCorpus { corpus, line, location } => {
+                (self.wanted_manifest, self.jobs_location) = (Some(corpus), location);
                 out.fail(line);
             }
             Order::StartGoal { goal, members, serial } => {
