@@ -60,12 +60,25 @@ pub struct Preparation {
     /// Of all those machines, for the one that has the first master.
     #[serde(default)]
     pub disks: Vec<DiskLimit>,
-    /// Likewise: the launches that they remember, and so answer for.
+    /// Likewise: the launches that they answer for.
     #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
-    /// The machine's last launch may go on without all those that have come.
+    /// Of the machine's last launch.
     #[serde(default)]
-    pub is_last_launch_in_doubt: bool,
+    pub outlook: Outlook,
+}
+
+/// Whether a launch can go on without the machines that have come to a later one, by what those remember.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Outlook {
+    /// It does not evict, is over, or was ruled out before.
+    #[default]
+    Settled,
+    /// Half of its members have come, and so has its head. Nobody can give their places to others.
+    Headless,
+    /// Half of its members have come. It goes on only if its head gives their places to others.
+    NeedsNewcomers,
+    MayGoOn,
 }
 
 /// One `reshuffle run`.
@@ -83,6 +96,9 @@ pub struct Arrival {
     /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
+    /// It is not ready until that launch is out of the way.
+    #[serde(default)]
+    pub answers_for_last: bool,
     #[serde(default)]
     pub disk: DiskLimit,
     #[serde(default)]
@@ -211,6 +227,9 @@ pub struct LastLaunch {
     /// It could never have had another. `members` does not tell, since a launch may grow.
     #[serde(default)]
     pub is_for_one_machine: bool,
+    /// This folder's `run` was its head.
+    #[serde(default)]
+    pub was_head: bool,
     /// Whether it goes on without a machine that is lost.
     #[serde(default)]
     pub evicts: bool,
@@ -288,6 +307,8 @@ pub struct Start {
     pub worker: String,
     pub address: IpAddr,
     pub roles: Roles,
+    #[serde(default)]
+    pub is_head: bool,
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
