@@ -86,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
 fn job_has_begun(masters: &[String], security: &Security) -> bool {
     let question = ToMaster::AskStanding { voided: None, follows: None };
     let answers = operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN);
-    answers.iter().any(|answer| matches!(answer, Order::Standing(it) if it.progress.serial > 0))
+    answers.iter().any(|answer| matches!(answer, Ok(Order::Standing(it)) if it.progress.serial > 0))
 }
 
 /// A manifest is no state: it can be made again. If the corpus does not give that one, this waits for it to be put

@@ -786,6 +786,7 @@ fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     let serve = |stage: &mut Stage| {
         stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
         stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
         stage.last_dialled(Role::Relay)
     };
