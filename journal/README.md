@@ -137,6 +137,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
+- [A resumed loop's last step never came](bug-a-last-step-never-came.md)
+- [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -144,6 +146,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
+- [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
+- [Lightning validated early after a resume](bug-lightning-validated-early.md)
+- [Lightning resumed a bare `EpochLoader` at epoch 0](bug-lightning-was-given-an-epoch-loader.md)
 - [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)

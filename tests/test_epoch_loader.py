@@ -3,6 +3,7 @@
 Another batch size stands in for another number of machines: both change how many batches an epoch has.
 """
 
+import gc
 import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
@@ -330,6 +331,17 @@ def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_datas
     for batch in islice(loader, 2):
         model(**batch)["loss"].backward()
     assert rest_after(loader.state_dict(), open_dataset) == order
+
+
+def test_an_optimizer_is_found_though_the_collector_is_frozen(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    gc.freeze()
+    try:
+        for batch in islice(loader, 5):
+            loop.backward(batch)
+        assert samples_before(loader) == 0
+    finally:
+        gc.unfreeze()
 
 
 def test_a_position_from_before_the_first_gradient_leaves_out_its_batch(open_dataset, order):
@@ -1682,6 +1694,66 @@ def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("package", ["lightning", "pytorch_lightning"])
+@pytest.mark.parametrize("reads_length_early", [False, True])
+def test_lightning_may_be_given_an_epoch_loader(open_dataset, order, tmp_path, package, reads_length_early):
+    lightning, saved = pytest.importorskip(package), {}
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.model = Model()
+
+        def training_step(self, batch):
+            return self.model(**batch)
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.ckpt_path is None:
+                saved[path := tmp_path / f"{len(saved)}.ckpt"] = len(self.model.trained_on)
+                self.trainer.save_checkpoint(path)
+
+        def on_train_epoch_end(self):
+            self.on_train_batch_end()
+
+        def configure_optimizers(self):
+            assert not reads_length_early or self.trainer.estimated_stepping_batches
+            return torch.optim.SGD(self.parameters())
+
+    def fit(checkpoint=None):
+        trainer, module = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=EPOCHS), Module()
+        trainer.fit(module, EpochLoader(DataLoader(open_dataset(), 40)), ckpt_path=checkpoint)
+        return module.model.trained_on
+
+    assert fit() == order
+    for checkpoint, trained in saved.items():
+        if reads_length_early and trained % 101:
+            with pytest.raises(reshuffle.StateMismatch, match="DataModule"):
+                fit(checkpoint)
+        else:
+            assert fit(checkpoint) == order[trained:], checkpoint.name
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightnings_total_counts_a_batch_once_that_a_resume_reads_again(lightning_parts, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    saved = []
+
+    class Saving(make_module):
+        def on_train_batch_start(self, *_):
+            if self.trainer.ckpt_path is None and self.trainer.fit_loop.total_batch_idx % 5 == 0:
+                saved.append(tmp_path / f"{len(saved)}.ckpt")
+                self.trainer.save_checkpoint(saved[-1])
+
+        def on_train_batch_end(self, _outputs, batch, index):
+            assert self.trainer.fit_loop.total_batch_idx == 13 * self.current_epoch + index
+            self.on_train_batch_start()
+
+    make_trainer(accumulate_grad_batches=4).fit(Saving(), make_data())
+    for checkpoint in saved:
+        make_trainer(accumulate_grad_batches=4).fit(Saving(), make_data(), ckpt_path=checkpoint)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
     positions = []
@@ -1713,5 +1785,58 @@ def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts)
             self.manual_backward(self.model(**batch)["loss"])
             positions.append(samples_before(self.trainer.train_dataloader))
 
-    make_trainer(limit_train_batches=2).fit(ByHand(), make_data())
+    # A validation would drop the gradients.
+    make_trainer(limit_train_batches=2, limit_val_batches=0).fit(ByHand(), make_data())
     assert positions == [0] * 4
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("every", [1, 3, 9])
+@pytest.mark.parametrize("way", ["optimizer", "by hand", "by hand, clearing late"])
+def test_lightning_resumes_however_seldom_and_in_whatever_way_the_weights_change(
+    open_dataset, tmp_path, way, every
+):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    class ByHand(lightning.LightningModule):
+        automatic_optimization = False
+
+        def __init__(self):
+            super().__init__()
+            self.steps, self.average = (torch.nn.Parameter(torch.zeros(101)) for _ in range(2))
+            self.is_stale = False
+
+        def training_step(self, batch):
+            if self.is_stale:
+                self.zero_grad()
+            self.manual_backward(-self.steps[batch["x"]].sum())
+            self.average.data += 1
+            number = 4 * self.current_epoch + self.trainer.fit_loop.epoch_loop.batch_idx + 1
+            self.is_stale = number % every == 0 or number == 12
+            if self.is_stale and way == "optimizer":
+                self.optimizers().step()
+            elif self.is_stale:
+                self.steps.data -= self.steps.grad
+            if self.is_stale and "late" not in way:
+                self.zero_grad()
+
+        def on_train_batch_end(self, *_):
+            if self.trainer.ckpt_path is None:
+                self.trainer.save_checkpoint(tmp_path / f"{len(list(tmp_path.glob('*.ckpt')))}.ckpt")
+
+        def on_train_epoch_end(self):
+            self.on_train_batch_end()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1.0)
+
+    def fit(checkpoint=None):
+        trainer, module = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=3), ByHand()
+        trainer.fit(module, DataModule(DataLoader(open_dataset(), 30)), ckpt_path=checkpoint)
+        return module.steps.tolist()
+
+    assert fit() == [3] * 101
+    for checkpoint in tmp_path.glob("*.ckpt"):
+        assert fit(checkpoint) == [3] * 101, checkpoint.name
