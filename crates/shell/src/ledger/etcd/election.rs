@@ -2,22 +2,22 @@
 
 use std::{
     collections::BTreeSet,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_node::{
-    Exit,
-    master::{MasterConfig, Record},
+    Exit, Time,
+    master::{MasterConfig, Record, Stranded},
 };
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::control::{LaunchId, Term};
+use reshuffle_wire::control::{LaunchId, RoleInfo, Term};
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror,
+    ANSWER_WITHIN, Etcd, EtcdLedger, Leader, Mirror, Stored,
     lease::{LEASE, Lease},
-    parts::{self, Parts},
+    parts,
 };
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -31,7 +31,11 @@ pub struct Candidate {
     name: String,
     spec: JobSpec,
     launch: Option<LaunchId>,
+    blank: Record,
     mirror: Mirror,
+    stranded: Arc<Mutex<Stranded>>,
+    /// The lease of the leader that it last saw.
+    leading_lease: Option<u64>,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
     /// Set while etcd has neither a leader nor a record.
@@ -39,6 +43,10 @@ pub struct Candidate {
     mirrored_at: Option<Instant>,
     /// The term and the serial of the first record that it read from etcd.
     first_seen: Option<(Term, u64)>,
+    /// etcd's revision when it last found no other run's record there.
+    read_in: u64,
+    /// The revision of an older one that it has found since. If that is written again, its run is in use.
+    came_back: Option<u64>,
     /// It may not begin the job, and has yet to see it go on.
     is_in_doubt: bool,
 }
@@ -67,13 +75,40 @@ impl Candidate {
             name,
             spec,
             launch,
+            blank: config.blank_record(),
             mirror,
+            stranded: Arc::default(),
+            leading_lease: None,
             led_last,
             vacant_since,
             mirrored_at,
             first_seen,
+            read_in: 0,
+            came_back: None,
             is_in_doubt,
         }
+    }
+
+    /// For the [`Standby`](reshuffle_node::master::Standby) that answers callers meanwhile.
+    pub fn on_hello(&self) -> impl FnMut(Time, String, &RoleInfo) + use<> {
+        let (stranded, mirror) = (self.stranded.clone(), self.mirror.clone());
+        move |now, name, role| {
+            let mut stranded = stranded.lock().expect("nothing panics under this lock");
+            mirror.with(|copy| copy.map(|copy| stranded.note_hello(now, name, role, copy)));
+        }
+    }
+
+    /// Whether most workers have long called here in vain, while this same leader has held the lease.
+    fn is_out_of_reach(&mut self, leader: &Leader) -> bool {
+        let mut stranded = self.stranded.lock().expect("nothing panics under this lock");
+        if self.leading_lease.replace(leader.lease) != Some(leader.lease) {
+            stranded.forget();
+        }
+        let is_out_of_reach = leader.launch == self.launch && stranded.call_for_another_leader();
+        if is_out_of_reach {
+            tracing::warn!("taking the lead, since most workers keep calling here in place of the leader");
+        }
+        is_out_of_reach
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job, run or
@@ -108,18 +143,21 @@ impl Candidate {
         }
     }
 
-    /// The job that has begun under this one's name, if that is another.
-    pub fn other_job(&self) -> Option<JobSpec> {
+    /// The job that has begun under this one's name, if that is another, and whether a master leads it.
+    pub fn other_job(&mut self) -> Option<(JobSpec, bool)> {
+        let has_a_leader = self.etcd.leader(ANSWER_WITHIN).ok()?.is_some();
         let record = self.etcd_record().ok()??;
-        (!record.is_blank() && record.check_job(&self.spec).is_err()).then_some(record.state.spec)
+        (!record.is_blank() && record.check_job(&self.spec).is_err())
+            .then_some((record.state.spec, has_a_leader))
     }
 
-    /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
+    /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch or out of reach.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self) -> Result<Option<Leadership>, Failure> {
         let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
         let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
-        if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
+        if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch && !self.is_out_of_reach(leader))
+        {
             return self.mirror_if_due().map(|()| None);
         }
         // After a wipe the last leader has the best copy, so it is given time to come first.
@@ -128,6 +166,7 @@ impl Candidate {
             self.vacant_since = Some(vacant_since);
             return Ok(None);
         }
+        let may_have_guessed = self.may_have_guessed()?;
         let lease = Arc::new(Lease::grant(&self.etcd).map_err(Failure::EtcdUnavailable)?);
         if !self.etcd.claim(&self.name, self.launch, &lease, leader).map_err(Failure::EtcdUnavailable)? {
             return Ok(None);
@@ -138,13 +177,33 @@ impl Candidate {
         self.see(shared.as_ref());
         let key_of = |record: &Option<Record>| record.as_ref().map(|record| record.state.key());
         let shared_key = key_of(&shared);
-        let found = self.newest(shared).map_err(Failure::Fatal)?;
+        let mut found = self.newest(shared).map_err(Failure::Fatal)?;
         let was_found_behind = shared_key < key_of(&found);
+        if may_have_guessed && found.as_ref().is_none_or(Record::is_blank) {
+            found.get_or_insert_with(|| self.blank.clone()).has_heard_of_another = true;
+        }
         let (etcd, mirror) = (self.etcd.clone(), self.mirror.clone());
         Ok(Some(Leadership {
-            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
+            ledger: EtcdLedger { etcd, lease: lease.clone(), stored: stored.parts, mirror, was_found_behind },
             lease,
             found,
+        }))
+    }
+
+    /// Whether it may be meant for a job that has begun under another name, on this corpus as that was then.
+    /// It then begins its own only once every listed master has answered.
+    fn may_have_guessed(&self) -> Result<bool, Failure> {
+        let is_blank = self.mirror.with(|copy| copy.is_none_or(Record::is_blank));
+        if !is_blank || self.launch.is_some() || !self.etcd.has_the_default_name(self.spec.id()) {
+            return Ok(false);
+        }
+        let jobs = self.etcd.unnamed_jobs().map_err(Failure::EtcdUnavailable)?;
+        Ok(jobs.iter().any(|other| {
+            let spec = &other.state.spec;
+            !other.is_blank()
+                && spec.id() != self.spec.id()
+                && (spec.seed, spec.spare) == (self.spec.seed, self.spec.spare)
+                && other.corpus.location == self.blank.corpus.location
         }))
     }
 
@@ -173,19 +232,34 @@ impl Candidate {
         self.is_in_doubt &= seen <= *self.first_seen.get_or_insert(seen) || record.term == 0;
     }
 
-    fn is_wiped(&self) -> Result<bool, Failure> {
+    fn is_wiped(&mut self) -> Result<bool, Failure> {
         Ok(self.local_record().is_some() && self.etcd_record()?.is_none())
     }
 
-    fn etcd_record(&self) -> Result<Option<Record>, Failure> {
-        self.join(&self.etcd.read().map_err(Failure::EtcdUnavailable)?)
+    fn etcd_record(&mut self) -> Result<Option<Record>, Failure> {
+        let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
+        self.join(&stored)
     }
 
-    fn join(&self, stored: &Parts) -> Result<Option<Record>, Failure> {
+    /// Another run's record counts as none if it is older than what this master has read before. It has then come back
+    /// with a snapshot from when that run had the name.
+    fn join(&mut self, stored: &Stored) -> Result<Option<Record>, Failure> {
         let keys = &self.etcd.record_prefix;
-        parts::join(stored).map_err(|error| {
+        let record = parts::join(&stored.parts).map_err(|error| {
             Failure::Fatal(Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
-        })
+        })?;
+        let run_of = |record: &Record| (record.state.spec.id(), record.state.roster.run);
+        let runs = self
+            .mirror
+            .with(|copy| copy.filter(|it| !it.is_blank()).map(run_of))
+            .zip(record.as_ref().map(run_of));
+        if runs.is_none_or(|(ours, theirs)| ours == theirs) {
+            (self.read_in, self.came_back) = (stored.read_in, None);
+            return Ok(record);
+        }
+        let has_come_back = stored.written_in < self.read_in
+            && stored.written_in == *self.came_back.get_or_insert(stored.written_in);
+        Ok(record.filter(|_| !has_come_back))
     }
 
     fn local_record(&self) -> Option<Record> {
@@ -211,8 +285,9 @@ impl Candidate {
                 None => drop(records.remove(0)),
                 Some(_) => {
                     return Err(Exit::Fatal(format!(
-                        "this master's --dir is left from another run of this job than the one in etcd at {}; \
-                         give it an empty --dir, or the right --etcd-job",
+                        "this master's --dir is left from another run of this job than the one in etcd at {0}; \
+                         give it an empty --dir, or the right --etcd-job; or, if etcd was put back from before this \
+                         run, do `etcdctl del --prefix {0}`",
                         self.etcd.record_prefix
                     )));
                 }
