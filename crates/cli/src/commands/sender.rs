@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn job_has_begun(masters: &[String], security: &Security) -> bool {
-    let question = ToMaster::AskStanding { voided: None, follows: None };
+    let question = ToMaster::AskStanding { voided: None, follows: None, worker: None };
     let answers = operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN);
     answers.iter().any(|answer| matches!(answer, Ok(Order::Standing(it)) if it.progress.serial > 0))
 }
