@@ -11,6 +11,7 @@ PyTorch does the same with no `reshuffle` in the process if anything keeps the d
 since `torch.distributed.nn` is imported then and takes the group for a default argument. To import that first avoids it.
 
 **Fix.** The loader refers to its group weakly, and destroys it at exit if the program has not. The tests' ranks exit normally again, and fail if any of Gloo's threads is left.
+Those whose framework keeps the default group wait until its threads sleep.
 
 **Cost.** None. A loader that is read after its group was destroyed raises `reshuffle.Error`.
 

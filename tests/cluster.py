@@ -57,6 +57,24 @@ def torchrun(ranks, script, *arguments, timeout=3 * PATIENCE_S):
             agent.terminate()  # a kill would leave its ranks running
 
 
+def gloo_threads():
+    """{id: state} of the threads that run this process's collectives."""
+    threads = {}
+    for thread in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            name, _, rest = (thread / "stat").read_text().rpartition(")")
+            if "(pt_gloo" in name:
+                threads[thread.name] = rest.split()[0]
+    return threads
+
+
+def let_gloo_finish():
+    """For a rank whose framework keeps its group. A thread that still drops tensors would abort the exit."""
+    for _ in range(3):
+        time.sleep(0.02)  # one that waits for the GIL sleeps too
+        wait_until(lambda: set(gloo_threads().values()) <= {"S"}, "Gloo's threads sleep")
+
+
 def write_corpus(folder, samples, sample_bytes=2000):
     """Writes random files of sizes around `sample_bytes`, and returns {key: bytes}."""
     rng = random.Random(samples)

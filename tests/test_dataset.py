@@ -20,7 +20,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, gloo_threads, in_parallel, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 
 BATCH = 8
@@ -289,14 +289,6 @@ def join_group(rank, rendezvous, check, sockets):
     wait_until(lambda: not gloo_threads(), "Gloo's threads have ended, since they may abort the exit")
 
 
-def gloo_threads():
-    names = []
-    for thread in Path("/proc/self/task").iterdir():
-        with suppress(OSError):
-            names.append((thread / "comm").read_text())
-    return [name for name in names if name.startswith("pt_gloo")]
-
-
 def keep_a_split_models_loader(rank, socket):
     global loader
     loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", timeout=PATIENCE_S), BATCH), dp_rank=0)
@@ -312,8 +304,8 @@ def exit_with_the_group_alive(rank, rendezvous, socket):
     @atexit.register  # first, so that it runs after the package's
     def judge():
         with suppress(AssertionError):
-            wait_until(lambda: gloo_threads() == threads, "only the default group has threads")
-        os._exit(gloo_threads() != threads)
+            wait_until(lambda: gloo_threads().keys() == threads.keys(), "only the default group has threads")
+        os._exit(gloo_threads().keys() != threads.keys())
 
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
     threads = wait_until(lambda: len(found := gloo_threads()) == 2 and found, "Gloo's threads have names")

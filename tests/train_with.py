@@ -14,6 +14,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 import reshuffle.torch
+from cluster import let_gloo_finish
 
 BATCH = 4
 EPOCHS = 3
@@ -169,3 +170,4 @@ if __name__ == "__main__":
     FRAMEWORKS[options.framework]()
     dist.barrier()
     dist.destroy_process_group()
+    let_gloo_finish()

@@ -23,6 +23,7 @@ import reshuffle.accelerate
 import reshuffle.lightning
 import reshuffle.torch
 import reshuffle.transformers
+from cluster import let_gloo_finish
 
 BATCH = 4
 RANK, RANKS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
@@ -211,3 +212,4 @@ if __name__ == "__main__":
     (FOLDER / f"rank{RANK}.json").write_text(json.dumps({run.__name__: run() for run in runs}))
     dist.barrier()
     dist.destroy_process_group()
+    let_gloo_finish()
