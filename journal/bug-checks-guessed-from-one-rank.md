@@ -20,6 +20,10 @@ A pass that runs out is judged at once, one that was stopped is no division, and
 **Still open.** A loop with no loader has no end to see. It is judged at the next `set_epoch` if there is one, and a stop at just 1/N of an order of the rank's own raises. So does a pass that itself ends there:
 the first half of a random order, and every second sample of another, can be the very same indices. The error names the remedy, which is better than training on a fraction with no sign.
 
+No fix is possible for either. A whole pass may begin with the very reads of a division (`test_a_whole_pass_with_no_loader_may_begin_with_the_very_reads_of_a_division`), so no read can raise, and after its last read the program calls nothing of ours.
+An exit hook would come after the training, and would also fail a run that `max_steps` ends half-way. As for the false alarms: for any order that a rank reads the first half of, there is another of which
+those are every second sample, in the same sequence, and each rank may have its own. The dataset and the other ranks see the same calls from both programs.
+
 **Cost.** A bit for each sample under an iterable, and a page of shared memory for each iterator. A rank whose pass runs out at 1/N waits up to 10 s for the others' reads.
 
 **Tests.** `test_ranks_tell_a_division_from_an_early_stop_by_asking_each_other`, `test_a_shuffled_half_from_a_list_raises_in_the_first_pass`,

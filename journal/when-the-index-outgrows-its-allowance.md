@@ -74,4 +74,7 @@ The link bytes are as before.
 ## What is left
 
 A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by about 0.3 MB for 60,000 samples.
-`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. Only shorter records, or an empty disk in every epoch, would cure that. And a repack waits for an epoch with room, and moves no sample larger than that room.
+`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. An empty disk in every epoch would cure that, at the cost that the first try showed. And a repack waits for an epoch with room, and moves no sample larger than that room.
+
+Shorter records do not. A record could spare 8 bytes at most, its job's tag and half its checksum, and keys of 52 bytes stand in for that. The test then passes, but is 0.16 MB over after 8 epochs, and 0.73 MB with 200,000 samples.
+That is not worth another format.

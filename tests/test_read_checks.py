@@ -802,6 +802,20 @@ def test_a_division_with_no_loader_raises_in_a_jobs_only_epoch(up):
     assert any(in_parallel(is_refused, range(2)))
 
 
+def test_a_whole_pass_with_no_loader_may_begin_with_the_very_reads_of_a_division(up):
+    """So no read can raise on a division in a job's only epoch."""
+    socket = up(1).socket("w0")
+
+    def read_all(rank):
+        dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S, local=(rank, 2))
+        dataset.set_epoch(0)
+        order = shuffled(len(dataset))
+        keys = read([dataset[index]] for index in order[rank::2] + order[1 - rank :: 2])
+        assert sorted(keys) == sorted(dataset.part.keys[rank::2][: len(dataset)])
+
+    in_parallel(read_all, range(2))
+
+
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):
     """So only the trainer's process can let a peek and a pass through, and yet refuse two passes."""
     counted = Counted(dataset)
