@@ -50,6 +50,13 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 54112db | large samples, seed 940005; `--upgrade-from` 9c50b6a, 940006 | 13 | 80 | 964 | D28 in 1 |
 | 54112db | the rounds that aim at masters, with `replaced`, `old_machine` and `liar`: seeds 940007 and 940008 | 24 | 59 | 1,195 | none |
 | 54112db | `--launches`, with all five kinds of trainer: seeds 940009 to 940012 | 9 | 66 | 217 | none |
+| 5f73be9 | seeds 960001 to 960012: each transport, with and without etcd, 5 and 17 members, with no round left out | 118 | 671 | 8,137 | none. One report was the check's own mistake, below |
+| 5f73be9 | large samples, seeds 960015 and 960016; `--upgrade-from` 9c50b6a, 960020 | 25 | 159 | 2,098 | D28 in 1 |
+| 5f73be9 | the rounds that aim at masters, with `replaced`, `old_machine` and `liar`: seeds 960017 and 960018 | 20 | 69 | 1,206 | D28 in 1 |
+| 5f73be9 | `--launches`, seeds 960013, 960014 and 960019 | 8 | 58 | 189 | none. One report was of PyTorch's doing, below |
+| 8d4fb71 | seeds 960031 to 960036, two of them on the rounds that aim at masters; `--upgrade-from` 9c50b6a, 960038 | 92 | 464 | 6,537 | D28 in 2 |
+| 8d4fb71 | `--launches`, seed 960037 | 3 | 22 | 60 | none |
+| 0fd1b92 | seeds 960041 to 960046: each transport, with and without etcd, 5 and 17 members, large samples, with no round left out | 23 | 124 | 1,410 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -90,6 +97,10 @@ to what they had got when it was asked for. Two doctored records differ only in 
 
 **A report at 5f73be9** (seed 960001, `replaced`) was of **keeps_timeout**, for the 13 s in which the check itself had paused that trainer. The signal that woke it had gone to another thread, and was noted
 after the call had been judged. Trainers now leave the signal pending and look for it. `test_a_trainer_knows_of_a_pause_as_soon_as_it_wakes` failed in two of three runs with a handler.
+
+**The reports at 5f73be9.** D28 was the known issue, there (seeds 960015 and 960017) and at 8d4fb71 (960031 and 960035). **keeps_timeout** (960001) blamed a trainer that the check itself had frozen.
+Under **launch_ends** (960019), the frozen machine had torchrun's store, and two torchruns ignored SIGTERM while they called it. Five of six did the same with no `run` around them.
+Seeds 960021 to 960026 were stopped after a few minutes, with no report, to turn to 8d4fb71. They are not counted.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
