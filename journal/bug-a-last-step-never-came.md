@@ -13,6 +13,8 @@ And a loop over `range(len(loader))` that carried gradients into the next epoch 
 - It bounds a `range` whose every turn begins with `next`, on an iterator that was made for that loop, or an `islice` of the loader.
 - It is given a name just before such a loop, and that name is used for nothing else.
 
+The loader may be behind a progress bar, another name, or a wrapper whose `__len__` only returns its length. A tester of this fix found one that kept the number, and [ranks that had no source](bug-ranks-without-the-source.md).
+
 Once such a `range` has ended, the loop has left its epoch, though its iterator is still open.
 
 **Cost.** The file that calls `len` is parsed once for each such line. After a resume, a `len` before such a loop waits for the epoch, as the loop is about to.

@@ -1,8 +1,9 @@
 # Ranks without the program's source got other passes
 
-Found by a tester of the clients. Case: `ray_ranks_without_the_source`.
+Found by a tester of the clients. Cases: `ray_ranks_without_the_source`, `ray_replicas_part_by_len`.
 
 **How it showed.** Under Ray, after a resume from an epoch's end whose last batch had had no step, the ranks on the head got a short pass of their own and the others a long one. The job hung, at every retry.
+Once [`len` went by the source too](bug-a-last-step-never-came.md), only the head's ranks took a resumed epoch's last step, and the replicas parted.
 
 **Cause.** [The source decides](bug-a-resume-cost-an-epoch.md) which it is, and Ray sends a function to other machines without its file.
 

@@ -841,6 +841,18 @@ def behind_a_wrapper(loader, train):
     by_its_index(Prefetching(loader), train)
 
 
+def behind_a_bar_with_a_name(loader, train):
+    bar = tqdm(enumerate(loader), total=len(loader), disable=True)
+    for i, batch in bar:
+        train(batch, i == len(loader) - 1)
+
+
+def under_another_name(loader, train):
+    with tqdm(loader, disable=True) as active:
+        for i, batch in enumerate(active):
+            train(batch, i == len(loader) - 1)
+
+
 def by_a_range(loader, train):
     batches = iter(loader)
     for i in range(len(loader)):
@@ -902,6 +914,7 @@ def expect_a_last_step(dataset, epoch):
     "epoch",
     [
         *(by_its_index, by_a_name, behind_a_bar, behind_a_wrapper, by_a_range),
+        *(behind_a_bar_with_a_name, under_another_name),
         *(from_where_it_resumed, adding_where_it_resumed, moving_its_index, skipping_turns),
     ],
 )
@@ -921,6 +934,19 @@ def test_a_length_that_serves_all_epochs_is_a_whole_ones(dataset):
             if number == length:
                 ends.append(number)
     assert ends == [13]
+
+
+def test_a_wrapper_that_keeps_the_length_gets_a_whole_epochs(dataset):
+    class Keeping(Prefetching):
+        length = 0
+
+        def __len__(self):
+            self.length = self.length or len(self.loader)
+            return self.length
+
+    loader = Keeping(resumed_with_waiting_batches(dataset))
+    by_its_index(loader, lambda *_: None)
+    assert loader.length == 13
 
 
 def test_an_update_by_hand_may_change_a_single_weight(dataset):

@@ -6,6 +6,7 @@ Whatever could also want a whole epoch's length does not match. See journal/bug-
 import ast
 import functools
 import linecache
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -31,11 +32,13 @@ class PassLoop(NamedTuple):
 
 def loop_that_ends_by_length() -> PassLoop | None:
     """The one for which the program is calling `len`, perhaps on a wrapper that hands the call on."""
-    frame = next((it for it in callers() if it.f_code.co_name != "__len__"), None)
-    if frame is None:
-        return None
-    linecache.lazycache(frame.f_code.co_filename, frame.f_globals)
-    return _loop_at(frame.f_code.co_filename, frame.f_lineno)
+    for frame in callers():
+        line = linecache.getline(frame.f_code.co_filename, frame.f_lineno or 0, frame.f_globals)
+        if frame.f_code.co_name != "__len__":
+            return _loop_at(frame.f_code.co_filename, frame.f_lineno)
+        if not re.fullmatch(r"\s*return len\([\w.]+\)\s*(#.*\s*)?", line):
+            break  # it may keep the number, or compute with it
+    return None
 
 
 @functools.lru_cache
@@ -93,7 +96,7 @@ class _Tree:
         return False
 
     def _index_of(self, loop: ast.For, loader: str) -> str | None:
-        match loop.target, _without_bar(loop.iter):
+        match loop.target, self._stands_for(loop.iter, loop, loader):
             case ast.Name(id=index), ast.Call(func=ast.Name(id="range"), args=[_] | [ast.Constant(), _]):
                 return index if self._calls_next(loop, loader) else None
             case ast.Tuple(elts=[ast.Name(id=index), _]), ast.Call(
@@ -102,13 +105,15 @@ class _Tree:
                 is_fixed = all(
                     isinstance(it, ast.Constant) for it in [*start, *(it.value for it in keywords)]
                 )
-                return index if is_fixed and self._stands_for(over, loop) == loader else None
+                is_over_it = ast.unparse(self._stands_for(over, loop, loader)) == loader
+                return index if is_fixed and is_over_it else None
         return None
 
-    def _stands_for(self, batches: ast.AST, loop: ast.For) -> str:
-        """Its source, without a progress bar that the statement or an earlier one has put around it."""
-        name = ast.unparse(_without_bar(batches))
-        return ast.unparse(_without_bar(it)) if (it := self._given_to(name, loop)) and _is_bar(it) else name
+    def _stands_for(self, batches: ast.AST, loop: ast.For, loader: str) -> ast.AST:
+        """The same without progress bars, and without a name that it was given just for this loop."""
+        name = ast.unparse(batches := _without_bar(batches))
+        given = None if name == loader else self._given_to(name, loop)
+        return _without_bar(given or batches)
 
     def _calls_next(self, loop: ast.For, loader: str) -> bool:
         """Whether each turn begins by taking a batch from an iterator that was made for this loop."""
@@ -123,6 +128,8 @@ class _Tree:
         """The value that a variable gets before each run of the loop, if nothing else there reads it."""
         match [self._parents[it] for it in self._names(name, loop) if it.lineno < loop.lineno]:
             case [ast.Assign(value=value) as assignment] if self._is_for_each_pass(assignment, loop):
+                return value
+            case [ast.withitem(context_expr=value) as item] if self._parents[item] is self._parents[loop]:
                 return value
         return None
 
