@@ -1321,6 +1321,16 @@ def test_a_state_is_refused_while_a_thread_is_ahead_of_the_loop(open_dataset, le
     assert samples_before(loader) == 101
 
 
+def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(open_dataset):
+    loader, loop, samples = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), None
+    for number, batch in enumerate(fetch_on_a_thread(loader, 2)):
+        if number != 4:
+            loop.train(batch)
+    with suppress(reshuffle.Error):
+        samples = samples_before(loader)
+    assert samples == 101
+
+
 def test_a_state_may_be_saved_on_a_thread(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
     for batch in fetch_ahead(loader, 1):

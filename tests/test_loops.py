@@ -808,6 +808,85 @@ def test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they(d
     assert list(program(resumed_with_waiting_batches(dataset))) == [2 + 13]
 
 
+def passes_over_the_short_batch(loop):
+    for batch in loop.loader:
+        if len(batch["x"]) == BATCH:
+            plain(loop, batch, 0)
+
+
+def overflows_at_the_last_batch(loop, clears_late=False):
+    scaler = torch.amp.GradScaler("cpu")
+    for batch in loop.loader:
+        loop.optimizer.zero_grad()
+        scaler.scale(loop.loss(batch) * (1 if len(batch["x"]) == BATCH else torch.inf)).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+        if not clears_late:
+            loop.optimizer.zero_grad()
+
+
+def keeps_gradients_that_overflowed(loop):
+    overflows_at_the_last_batch(loop, clears_late=True)
+
+
+def leaves_gradients(loop):
+    loop.optimizer.zero_grad()
+    for number, batch in enumerate(loop.loader):
+        accumulating(loop, batch, number)
+
+
+def drops_its_last_gradients(loop):
+    leaves_gradients(loop)
+    loop.optimizer.zero_grad()
+
+
+def gathers_on_into_the_next_epoch(loop):
+    group = []
+    for batch in loop.loader:
+        if len(group := [*group, batch]) == 2:
+            plain(loop, joined(group), 0)
+            group = []
+
+
+def accumulates_out_of_sight(loop):
+    """As under ZeRO."""
+    for number, batch in enumerate(loop.loader):
+        accumulating(loop, batch, number)
+        loop.optimizer.zero_grad()
+
+
+def first_epoch_of_a_resume(dataset, *epochs):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for epoch in epochs:
+        epoch(loop)
+    loop.loader.load_state_dict(loop.loader.state_dict())
+    return range(loop.loader.next_epoch, EPOCHS).start
+
+
+@pytest.mark.parametrize(
+    "epoch",
+    [
+        passes_over_the_short_batch,
+        overflows_at_the_last_batch,
+        keeps_gradients_that_overflowed,
+        drops_its_last_gradients,
+    ],
+)
+def test_an_epoch_is_over_if_its_last_batches_wait_for_no_step(dataset, epoch):
+    assert first_epoch_of_a_resume(dataset, epoch) == 1
+
+
+@pytest.mark.parametrize(
+    "epoch", [leaves_gradients, gathers_on_into_the_next_epoch, accumulates_out_of_sight]
+)
+def test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one(dataset, epoch):
+    assert first_epoch_of_a_resume(dataset, epoch) == 0
+
+
+def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset):
+    assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients) == 2
+
+
 def by_its_index(loader, train):
     for i, batch in enumerate(loader):
         train(batch, i + 1 == len(loader))

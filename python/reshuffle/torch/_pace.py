@@ -50,6 +50,11 @@ class Pace:
             return True
         return self.held.is_holding and (self._lead > 0 or (self.passes > 0 and self._first_burst > 1))
 
+    @property
+    def works_on_each_batch(self) -> bool:
+        """Whether a backward pass usually follows a batch at once, so that one with none was passed over."""
+        return self.passes > 0 and not self.held.is_holding and (self._usual_burst or self._first_burst) == 1
+
     def add_work(
         self, passes: int, rounds: int, *, is_at_end: bool, is_closed: bool, is_one_step: bool
     ) -> None:

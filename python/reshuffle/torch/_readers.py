@@ -14,7 +14,7 @@ from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, step_watch
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
 
 
 @dataclass(frozen=True)
@@ -99,6 +99,8 @@ class Reader:
     is_open: bool = True
     has_run_out: bool = False
     has_worked_since_end: bool = False
+    has_left_gradients: bool = False
+    """Whether the optimizer showed any as it ran out."""
     place: int | None = None
     """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
@@ -227,6 +229,7 @@ class Readers:
             self._has_read_on |= reader in self._readers and reader.has_read_on
             if reader.has_run_out:
                 reader.consumer = current_consumer()
+                reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -256,7 +259,8 @@ class Readers:
         self._look()
         self._look_for_first_step()
         if self._sees_steps:
-            trainer = self._trainer
+            if (trainer := self._trainer) and self._has_dropped_its_last(trainer):
+                trainer.trained = trainer.taken
             return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
         if reader is None or self._awaits_work(reader):
@@ -374,6 +378,20 @@ class Readers:
         last = self._last_stepped_on
         is_again = last is not None and last.has_run_out and last.over.epoch == reader.over.epoch
         return is_again or not torch.is_grad_enabled()
+
+    def _has_dropped_its_last(self, reader: Reader) -> bool:
+        """Whether a pass has just ended with batches that had no step, and that wait for none."""
+        pace, is_latest = reader.pace, all(it.over is reader.over for it in self._readers)
+        if not (reader.has_run_out and reader.trained < reader.taken and is_latest and pace.passes):
+            return False
+        if self._work.passes == self._work.passes_at_step:
+            return pace.works_on_each_batch
+        if (gradients := last_gradients()) is None or reader.may_hold_batches or pace.has_new_batches:
+            return False
+        if gradients:
+            return have_overflowed(gradients)
+        # Under ZeRO none show while they accumulate.
+        return reader.has_left_gradients or 2 * pace.rounds > pace.taken
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)

@@ -308,6 +308,20 @@ def count_steps() -> int | None:
     return step_watch().count()
 
 
+def last_gradients() -> list[Any] | None:
+    """Those that the optimizer which stepped last would step on now. None if it is not known."""
+    groups = getattr(last_optimizer(), "__dict__", {}).get("param_groups")
+    if not groups:
+        return None
+    gradients = (getattr(it, "grad", None) for group in groups for it in group["params"])
+    return [it for it in gradients if it is not None]
+
+
+@uncompiled
+def have_overflowed(gradients: list[Any]) -> bool:
+    return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
+
+
 def last_optimizer() -> object:
     """The one that stepped last, if that is known and it still lives."""
     optimizer = step_watch().last_optimizer

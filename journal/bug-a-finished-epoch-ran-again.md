@@ -1,0 +1,23 @@
+# A resume ran a finished epoch's number again
+
+Found by a tester of the clients. Cases: `short_last_batch_passed_over`, `skipped_last_step_runs_the_epoch_twice`.
+
+**How it showed.** A loop passed over each epoch's short last batch, or a `GradScaler` skipped its step, and saved at the epoch's end. A resume from `next_epoch` went through that epoch's number again, with that one batch.
+Its scheduler was then an epoch ahead for good, and a mean over the pass divided by zero. 0.1.0 did this right.
+
+**Cause.** [The position stayed at the last step](bug-a-resume-cost-an-epoch.md), though nothing waited for another.
+
+**Fix.** A pass that has run out is over if its last batches wait for no step:
+
+- They had no backward pass, in a loop that neither holds nor gathers batches.
+- Their gradients are not finite.
+- Their gradients are gone. Under ZeRO none ever show, so they must have shown as the pass ended, or the loop must step on most batches.
+
+**Cost.** If gradients are left at an epoch's end, they are read. Batches whose step a scaler skipped there are not tried again by a resume, just as an unbroken run would not.
+
+**Tests.** `test_an_epoch_is_over_if_its_last_batches_wait_for_no_step` and `test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one` in `test_loops.py`.
+
+## Still open
+
+A loop that drops its last gradients only as the next epoch begins. At its first checkpoint it has made the calls of one that carries them on, whose batches would be missed. To learn the habit for later epochs is left to try.
+Behind a prefetcher, a last batch that was passed over looks like one that is still held.
