@@ -216,6 +216,15 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
 - [A signal to stop was lost as a launch started over](bug-a-signal-lost-in-a-start-over.md)
+- [One worker that was left running stood for a whole job](bug-one-running-worker-stood-for-a-job.md)
+- [An honest roster passed for a forgery](bug-an-honest-roster-passed-for-a-forgery.md)
+- [A new job's workers served an earlier job](bug-a-new-jobs-workers-served-an-old-one.md)
+- [A snapshot from before the job ended its masters](bug-a-snapshot-from-before-the-job.md)
+- [A leader that no worker could reach kept its lease](bug-a-leader-out-of-reach-kept-its-lease.md)
+- [`slice` went by a former leader's members](bug-slice-of-a-former-leader.md)
+- [Indexing again took a running job's manifest](bug-indexing-took-a-jobs-manifest.md)
+- [A relay of the job before inflated the figures](bug-a-leftover-relay-inflated-the-figures.md)
+- [A blank master was taken for a new job's with a typo](bug-a-blank-master-was-taken-for-a-typo.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

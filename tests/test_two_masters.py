@@ -176,7 +176,8 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
         assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
 
 
-def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, corpus):
+def slice_of_a_former_leader(up, *stopped):
+    """Returns what `slice` says of m0's folder, and the keys that the trainer has got."""
     cluster = up(3)
     both = [flag(cluster, "m0", "--listen"), describe_second_master(cluster)]
     for name in ("r0", "s0", *cluster.workers):
@@ -188,9 +189,20 @@ def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, cor
     cluster.epoch(1)
     subprocess.run(["reshuffle", "members", both[1], "remove", "w2"], check=True)
     keys = cluster.epoch(2, ["w0", "w1"])["w0"].keys
+    for name in stopped:
+        cluster.kill(name)
     argv = ["reshuffle", "slice", flag(cluster, "m0", "--dir"), "--epoch", "2", "--worker", "w0"]
-    said = subprocess.run(argv, capture_output=True, text=True)
-    assert said.returncode or list(map(json.loads, said.stdout.splitlines())) == list(keys)
+    return subprocess.run(argv, capture_output=True, text=True), list(keys)
+
+
+def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, corpus):
+    said, keys = slice_of_a_former_leader(up)
+    assert list(map(json.loads, said.stdout.splitlines())) == keys
+
+
+def test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped(up, corpus):
+    said, keys = slice_of_a_former_leader(up, "m1")
+    assert said.returncode or list(map(json.loads, said.stdout.splitlines())) == keys
 
 
 def test_a_master_that_heard_nobody_evicts_nobody_when_the_first_comes_back(up, corpus):
@@ -844,3 +856,32 @@ def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, 
     set_flag(cluster, "r0", "--master", f"{other},{flag(cluster, 'm0', '--listen')}")
     restart(cluster, "r0")
     assert_whole(cluster.epoch(9), corpus)
+
+
+def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_misses_its_name(up, corpus):
+    earlier, new = up(3, "--spare", 0), up(1, "--seed", 1)
+    addresses = [flag(cluster, "m0", "--listen") for cluster in (new, earlier)]
+    earlier.epoch(0)
+    for name in ("m0", "r0", "s0", "w0"):
+        new.kill(name)
+    for name in ("m0", "w0"):
+        shutil.rmtree(new.nodes[name]["dir"])
+    set_flag(earlier, "r0", "--master", ",".join(addresses))
+    restart(earlier, "r0")
+    earlier.epoch(7)
+    earlier.kill("w0")
+    set_flag(new, "w0", "--master", ",".join(addresses))
+    new.restart("m0")
+    record = Path(new.nodes["m0"]["dir"]) / "job.json"
+    wait_until(
+        lambda: record.exists() and b"has_heard" in record.read_bytes(), "the earlier relay has called"
+    )
+    new.restart("w0")
+
+    def advice():
+        return status_of(new, "m0")["next"]["blocked"] or ""
+
+    wait_until(lambda: "has another job" in advice(), "status says what to do")
+    with pytest.raises(TimeoutError):
+        new.connect("w0").epoch(0, 12)
+    assert earlier.worker_status("w0")["presence"] == "absent"

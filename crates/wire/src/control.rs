@@ -115,6 +115,9 @@ pub enum ToMaster {
         /// The job and the term of its present master.
         #[serde(default)]
         follows: Option<(JobId, Term)>,
+        /// Its name, if it is a worker that has no job yet.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        worker: Option<String>,
     },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
     AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
@@ -168,6 +171,9 @@ pub struct WorkerReport {
     pub roll_call: Option<Box<RollCall>>,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
+    /// The epoch that some rank has asked for, while the worker knows of no release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_epoch: Option<Epoch>,
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resuming: Option<CheckpointId>,
