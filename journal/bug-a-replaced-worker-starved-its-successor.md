@@ -8,6 +8,9 @@
 
 **Cost.** None.
 
+**Still open.** An old process that reaches the relays or senders but no master is never told. Epochs then took two to four times as long, and none hung. A hello does not say which process is the name's;
+to have the master tell the relays is left to try.
+
 **Test.** `a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost`.
 
 **Case.** `replaced_worker_starves_its_successor`.

@@ -6,7 +6,7 @@
 |---|---|---|
 | `emptied_manifest_ends_the_node` | A manifest that was emptied, or whose first sector was zeroed, passed for somebody else's file. | A file of only zeros, or of zeros and then a manifest's end, is a damaged manifest. |
 | `outage_is_bad_input` | A node with no manifest took an outage of the store for bad input. | It waits, and says so. |
-| `new_sender_exits_while_the_corpus_is_amiss` | It took a mount that was away for a typo. | A sender waits if a master says that an epoch has been released, and a master if its record names that place. |
+| `new_sender_exits_while_the_corpus_is_amiss` | It took a mount that was away, or a shard that was being copied again, for bad input. | A sender waits if a master says that an epoch has been released, and a master if its record names that place. |
 | the same, `--changed` | A sender that had indexed a changed corpus took that for another one. | The master says where the job's lies. If it is the same place, the sender waits until that is put back. One that came with a manifest of other samples is still refused. |
 | `index_under_a_job --run` | Once a change to the corpus had been indexed, `run` refused its undoing as another change. | It goes back to its folder's manifest if the corpus gives that. |
 

@@ -57,6 +57,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 
 | test | cause |
 |---|---|
+| `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |

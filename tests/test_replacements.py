@@ -188,6 +188,21 @@ def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     assert_goes_on(cluster, "s0", corpus)
 
 
+@pytest.mark.parametrize("name", ["s0", "m0"])
+def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus, folder, tmp_path, name):
+    subprocess.run(["tar", "-C", tmp_path / "corpus", "-czf", shard := folder / "0.tar.gz", "."], check=True)
+    cluster = up(3, *NO_SPARE, corpus=folder)
+    samples = {key: it for part in cluster.epoch(0).values() for key, it in zip(part.keys, part, strict=True)}
+    assert len(samples) == len(corpus)
+    set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+    whole = shard.read_bytes()
+    shard.write_bytes(whole[: len(whole) // 2])
+    restart(cluster, name)
+    await_a_wait_or_exit(cluster, name)
+    shard.write_bytes(whole)
+    assert_goes_on(cluster, name, samples)
+
+
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):
     cluster = up(3)
     cluster.epoch(0)

@@ -20,7 +20,7 @@ const LOG_EVERY: Duration = Duration::from_secs(5);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
-/// or empty is a mistake on the command line, unless `is_known` to be a job's.
+/// or damaged is bad input, unless `is_known` to be a job's.
 pub fn outlasting_outages<T>(
     is_known: impl Fn() -> bool,
     attempt: impl Fn() -> Result<T, CorpusError>,
@@ -30,9 +30,7 @@ pub fn outlasting_outages<T>(
         let began = Instant::now();
         let line = match attempt() {
             Err(error) if error.is_transient() => error.to_string(),
-            Err(error @ (CorpusError::NoCorpus { .. } | CorpusError::Empty { .. })) if *is_known => {
-                error.to_string()
-            }
+            Err(error) if error.is_of_a_partial_copy() && *is_known => error.to_string(),
             outcome => return outcome,
         };
         if line != last_line {

@@ -10,6 +10,10 @@ use reshuffle_plan::SampleId;
 
 use crate::{Rules, key::printable};
 
+pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+pub(crate) const REPLACE_OR_REPACK: &str =
+    "replace it with a whole copy, or pack it again with tar's default blocking factor";
+
 /// `name` is always the full, printable path or URL of a file or object.
 #[derive(Debug, thiserror::Error)]
 pub enum CorpusError {
@@ -94,6 +98,17 @@ impl CorpusError {
         matches!(
             self,
             Self::Changed { .. } | Self::Unusable { .. } | Self::NoRoomToStage { .. } | Self::Write { .. }
+        )
+    }
+
+    /// Whether a corpus that was sound would give this while it is unmounted, or being copied again.
+    pub fn is_of_a_partial_copy(&self) -> bool {
+        matches!(
+            self,
+            Self::NoCorpus { .. }
+                | Self::Empty { .. }
+                | Self::Changed { .. }
+                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK, .. }
         )
     }
 

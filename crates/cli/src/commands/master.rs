@@ -106,9 +106,14 @@ pub fn run(args: Args) -> Result<()> {
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
         let index = || indexing::index(&corpus.location, &manifest_path, &options);
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
-        let can_guess = !vouches && Manifest::open(&manifest_path).is_ok();
+        let has_one = Manifest::open(&manifest_path).is_ok();
+        let can_guess = has_one && !vouches;
         match (
-            if can_guess { index() } else { indexing::outlasting_outages(|| is_the_jobs_corpus, index) },
+            if can_guess {
+                index()
+            } else {
+                indexing::outlasting_outages(|| is_the_jobs_corpus && !has_one, index)
+            },
             &recorded,
         ) {
             // The record does not say which release began the job.

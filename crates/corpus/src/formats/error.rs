@@ -2,9 +2,7 @@
 
 use std::{fmt::Display, io};
 
-use crate::{CorpusError, file_kind::FileKind, key::printable};
-
-const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+use crate::{CorpusError, error::REPLACE, file_kind::FileKind, key::printable};
 
 pub enum FormatError {
     /// The file is not what its format says. Holds the detail.

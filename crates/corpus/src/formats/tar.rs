@@ -11,6 +11,7 @@ use tar::{EntryType, Header, PaxExtensions};
 use super::{error::FormatError, input::read_pieces, sink::Sink};
 use crate::{
     Rules,
+    error::REPLACE_OR_REPACK,
     file_kind::file_name,
     key::{self, SampleName, printable},
 };
@@ -183,7 +184,7 @@ impl<R: BufRead> Shard<R> {
         let start = end - zeros;
         Err(FormatError::refused(
             format!("is damaged: from byte {start} it has {zeros} bytes of zeros in place of entries"),
-            "replace it with a whole copy, or pack it again with tar's default blocking factor",
+            REPLACE_OR_REPACK,
         ))
     }
 

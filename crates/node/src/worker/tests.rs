@@ -800,6 +800,27 @@ fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    let mut links = Vec::new();
+    for _ in 0..100 {
+        let relay = stage.last_dialled(Role::Relay);
+        if links.last() != Some(&relay) {
+            links.push(relay);
+            stage.say(relay, &FromRelay::Probed { number: 0 });
+            // As when its successor says hello.
+            stage.worker.closed(stage.now, relay, &mut stage.out);
+        }
+        stage.wait(200);
+    }
+    assert!(links.len() < 30, "it has cut its successor off {} times", links.len());
+}
+
+#[test]
 fn hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks() {
     let disk = disk_with_the_corpus();
     let direct = |stage: &mut Stage| {
