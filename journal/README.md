@@ -138,7 +138,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
+- [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
+- [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
+- [Copies that a loop had joined were trained on again](bug-joined-copies-were-trained-again.md)
+- [A forward pass passed for an update by hand](bug-a-forward-pass-passed-for-an-update.md)
+- [Every new dataset began at epoch 0](bug-every-new-dataset-began-at-epoch-0.md)
+- [A pickled loader began its epoch again](bug-a-pickled-loader-began-again.md)
+- [An evaluation hid the batch that a loop held](bug-an-evaluation-hid-a-held-batch.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -210,7 +217,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
 - [A signal to stop was lost as a launch started over](bug-a-signal-lost-in-a-start-over.md)
-- [One worker that was left running stood for a whole job](bug-one-running-worker-stood-for-a-job.md)
 - [An honest roster passed for a forgery](bug-an-honest-roster-passed-for-a-forgery.md)
 - [A new job's workers served an earlier job](bug-a-new-jobs-workers-served-an-old-one.md)
 - [A snapshot from before the job ended its masters](bug-a-snapshot-from-before-the-job.md)
@@ -219,6 +225,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Indexing again took a running job's manifest](bug-indexing-took-a-jobs-manifest.md)
 - [A relay of the job before inflated the figures](bug-a-leftover-relay-inflated-the-figures.md)
 - [A blank master was taken for a new job's with a typo](bug-a-blank-master-was-taken-for-a-typo.md)
+- [A master and a worker on old disks served the past](bug-a-restored-head-served-the-past.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security

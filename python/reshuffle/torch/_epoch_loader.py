@@ -18,6 +18,7 @@ from reshuffle import Error, StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._extent import Extent, current_extent
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._length import PassLoop, loop_that_ends_by_length
@@ -31,6 +32,8 @@ from reshuffle.torch._stock_lightning import Resume, current_resume
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
 _trained_on_first_epoch: Any = WeakIdKeyDictionary()
+# The same for any dataset of one job, worker and local rank, once that is most of the epoch and so no trial.
+_trained_on_most_of_it: dict[tuple[str, str, int], Any] = {}
 
 
 class EpochLoader:
@@ -54,7 +57,9 @@ class EpochLoader:
         whole, short = divmod(self.dataset._whole_length(), self.batch_size)
         self._length = (whole + bool(short and not loader.drop_last)) * self._machines
         self._readers = Readers()
-        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, None)
+        self._samples = self._job, self.dataset._socket, self.dataset._ranks.local_rank
+        earlier = _trained_on_most_of_it.get(self._samples)
+        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, earlier)
         # Where a new iterator starts, and the position for as long as none has been trained on.
         self._start = self._settled = self._edge(0)
         self._pass: Pass | None = None
@@ -75,8 +80,11 @@ class EpochLoader:
         """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
         is_resuming = self._awaits_loop and (self._loop_epoch or self._position() == self._loaded)
         if is_resuming and is_start_of_a_loop("next_epoch"):
-            self._readers.forget_peeks()
+            has_only_peeked = self._readers.forget_peeks()
             self._undo_peek_beyond()
+            at = self._position()
+            if has_only_peeked and at == self._loaded and not at.is_over and at.epoch < self._start.epoch:
+                self._move_to(at)
             # This loop has a pass to spare for batches that had no step, and may have no other.
             self._loop_epoch, self._awaits_loop = 0, False
         epoch = self._next_epoch()
@@ -168,7 +176,9 @@ class EpochLoader:
             self._move_past()
             return
         batches = self._batches(current)
-        with self._readers.open(current) as reader:
+        is_short = len(current.turns) <= PEEK_BATCHES and not self._is_led
+        extent = current_extent(self, len(current.turns)) if is_short else Extent.UNKNOWN
+        with self._readers.open(current, extent) as reader:
             for _ in current.turns:
                 self._check_may_go_on(reader)
                 try:
@@ -201,9 +211,7 @@ class EpochLoader:
                 "have been trained on. To fix it, leave reading ahead to the DataLoader's num_workers, or "
                 "save dataset.state_dict(consumed=N) in place of the loader's state"
             )
-        if (epoch := self._readers.epoch_in_use()) is None:
-            epoch = self._start.epoch + self._has_left_its_pass()
-        return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
+        return asdict(self._state())
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
@@ -227,9 +235,20 @@ class EpochLoader:
     def __getstate__(self) -> dict[str, Any]:
         """A copy has the position, and none of the iterators."""
         self._catch_up()
+        state = None if self._is_led else self._state()
         self._move_past_finished()
         fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None, "_first": None}
-        return self.__dict__ | fresh | {"_settled": self._position()}
+        return self.__dict__ | fresh | {"_settled": self._position(), "_to_load": state}
+
+    def __setstate__(self, fields: dict[str, Any]) -> None:
+        self.__dict__.update(fields)
+        if (state := self.__dict__.pop("_to_load", None)) and state != self._edge(self._start.epoch):
+            EpochLoader.load_state_dict(self, asdict(state))
+
+    def _state(self) -> Position:
+        if (epoch := self._readers.epoch_in_use()) is None:
+            epoch = self._start.epoch + self._has_left_its_pass()
+        return self._position().with_loop_epoch(max(epoch, self._loop_epoch))
 
     def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
@@ -404,6 +423,7 @@ class EpochLoader:
         # A new loader starts at epoch 0. That is right for a new model, and a repeat for the same one.
         if self._start.epoch:
             _trained_on_first_epoch.pop(self.dataset, None)
+            _trained_on_most_of_it.pop(self._samples, None)
         elif reader.trained and (optimizer := last_optimizer()):
             if self._earlier_optimizer and self._earlier_optimizer() is optimizer:
                 raise epoch_repeated(
@@ -411,6 +431,8 @@ class EpochLoader:
                 )
             if reader.trained > PEEK_BATCHES:
                 _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
+                if 2 * reader.trained > self._length:
+                    _trained_on_most_of_it[self._samples] = weakref.ref(optimizer)
 
 
 @dataclass
