@@ -7,11 +7,13 @@ and handed out a slice of that membership. The others got slices of the present 
 
 **Cause.** [A worker that has yet to catch up holds such answers back](bug-a-misled-worker.md), but did so only if it listed several masters. The only master was taken to know best.
 
-**Fix.** That holds only once it has won an election since it started. Until then its standing says that it is unproven, and its workers answer as those that list several do.
+**Fix.** That holds only once it has won an election since it started, or most voters have shown it their copies. Until then its standing says that it is unproven, and its workers answer as those that list several do.
 To make every restarted worker wait for a quorum would have stopped one worker of two from reading on while the other is down, though the master has run throughout.
+To count only an election failed `test_after_a_power_cut_released_slices_are_served_and_a_lost_machine_takes_an_operator`, where two workers of three come back.
+So if most workers are put back with the master, they still serve the past until another comes, as [when everything in reach has gone back](open-bugs.md).
 
 A master with a blank record does not say so, since the workers of a new job describe it before the last of them has come. It has no slice to hand out.
 
-**Cost.** If the only master and a worker have both restarted, that worker serves its slice only once there is a quorum: after a power cut, once all workers are back or you have removed those that are lost. One more optional field in a standing.
+**Cost.** If the only master and a worker have both restarted, that worker serves its slice only once most workers are back, or you have removed those that are lost. One more optional field in a standing.
 
 **Test.** `test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come` in `tests/test_two_masters.py`.

@@ -128,8 +128,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress and whether it has heard of another.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool)>);
+/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress, whether it has heard of another, and whether it is unproven.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool, bool)>);
 
 /// What a link has carried so far.
 #[derive(Default)]

@@ -65,7 +65,7 @@ impl Master {
         // Workers see each release anyway, so a quorum's serial is not worth a message of its own.
         let Standing { ballot, run, progress, signed_off, voided, has_quorum, has_heard_of_another, .. } =
             standing;
-        let without_quorum = (!has_quorum).then_some((progress, has_heard_of_another));
+        let without_quorum = (!has_quorum).then_some((progress, has_heard_of_another, standing.is_unproven));
         let gist = (ballot, run, signed_off, voided.map(|it| it.0), without_quorum);
         for (link, told) in self.links_told() {
             if told.standing.replace(gist) != Some(gist) {

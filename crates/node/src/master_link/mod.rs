@@ -96,7 +96,9 @@ impl MasterLink {
     /// Until a worker has caught up, its master may have taken old heartbeats for a quorum, and its disk be too old to tell.
     /// A job's only master can be behind only by coming back on an old disk itself.
     pub fn may_be_superseded(&self) -> bool {
-        (self.voter.knows_other_masters || self.search.is_unproven()) && !self.voter.is_caught_up
+        let is_directed = self.session.as_ref().is_some_and(|session| session.roster.is_some());
+        (self.voter.knows_other_masters || self.search.is_unproven() || !is_directed)
+            && !self.voter.is_caught_up
     }
 
     pub fn term(&self) -> Term {

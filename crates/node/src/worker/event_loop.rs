@@ -132,9 +132,6 @@ impl Worker {
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
         }
-        if let Some(state) = &mut self.state {
-            state.may_be_misled = self.master.may_be_superseded();
-        }
     }
 
     fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {
@@ -374,6 +371,9 @@ impl Machine for Worker {
             let term = self.master.term();
             if let Some(order) = self.master.receive(now, link, &body, out) {
                 self.obey(now, order, out);
+            }
+            if let Some(state) = self.state.as_mut().filter(|_| self.master.is_welcomed()) {
+                state.may_be_misled = self.master.may_be_superseded();
             }
             if self.master.term() != term {
                 self.record.note_change();
