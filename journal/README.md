@@ -138,7 +138,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
+- [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
+- [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
+- [Copies that a loop had joined were trained on again](bug-joined-copies-were-trained-again.md)
+- [A forward pass passed for an update by hand](bug-a-forward-pass-passed-for-an-update.md)
+- [Every new dataset began at epoch 0](bug-every-new-dataset-began-at-epoch-0.md)
+- [A pickled loader began its epoch again](bug-a-pickled-loader-began-again.md)
+- [An evaluation hid the batch that a loop held](bug-an-evaluation-hid-a-held-batch.md)
 - [The dataset, the loader and the framework each kept an epoch](bug-epoch-had-three-owners.md)
 - [A loaded state was dropped in silence](bug-state-dropped-in-silence.md)
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
@@ -204,6 +211,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A standby that had guessed at its job began another](bug-a-standby-began-another-job.md)
 - [A replacement master exited on a changed file](bug-a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
+- [Nodes gave up for want of a manifest](bug-nodes-gave-up-for-a-manifest.md)
+- [`--manifest` passed the last corpus off as the next](bug-a-manifest-of-the-last-corpus.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)
@@ -267,6 +276,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [A replaced worker starved its successor](bug-a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
 - [Rot before a release](bug-rot-before-a-release.md)

@@ -11,16 +11,13 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
 | `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
 | `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
-| `test_a_loop_may_join_batches_that_a_wrapper_has_copied` | The last copy is made after the loader's look, so the loop [seems to have only earlier batches](bug-wrappers-that-were-misjudged.md), as under a prefetcher. |
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_resumed_loop_may_count_down_from_the_loaders_length` | The same call [may be for a schedule](bug-a-last-step-never-came.md#still-open), which needs a whole epoch's length. |
-| `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left` | It [looks like a short rest whose batches the loop skips](bug-position-at-its-edges.md). |
-| `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` | The loader [has left the epoch](bug-a-counted-loop-never-left-a-short-rest.md#still-open) before the loop shows that it was a warm-up. |
-| `test_a_short_rest_may_be_trained_on_before_the_loop` | It [looks like a warm-up](bug-a-counted-loop-never-left-a-short-rest.md#still-open). |
-| `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). |
-| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. |
+| `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
+| `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). No fix is possible. |
+| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |
 
 ## Masters, security and launches
@@ -59,7 +56,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
-| `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). |
+| `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |
 
 ## Bytes

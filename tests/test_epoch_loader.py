@@ -5,6 +5,7 @@ Another batch size stands in for another number of machines: both change how man
 
 import gc
 import json
+import os
 import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -296,6 +297,18 @@ def test_a_new_loader_may_begin_epoch_0_again_only_for_a_new_optimizer(open_data
         train_an_epoch(step)
 
 
+def test_nor_may_a_loader_of_a_new_dataset_but_after_a_trial(open_dataset):
+    def train(batches, step):
+        for _ in islice(EpochLoader(DataLoader(open_dataset(), 8)), batches):
+            step()
+
+    train(None, stepper())
+    train(6, step := stepper())
+    train(None, step)
+    with pytest.raises(reshuffle.EpochRepeated, match="keep one loader"):
+        train(None, step)
+
+
 def test_a_peek_at_all_of_a_short_epoch_does_not_end_the_pass_around_it(open_dataset, order):
     loader, step, trained = EpochLoader(DataLoader(open_dataset(), 60)), stepper(), []
     for batch in loader:
@@ -325,6 +338,15 @@ def test_a_loader_may_be_pickled(up):
     assert pickle.loads(pickle.dumps(loader)).state_dict() == loader.state_dict()
 
 
+@pytest.mark.parametrize("batches", [0, 5, 13])
+def test_a_pickled_loader_goes_on_from_its_position(up, batches):
+    loader, step = EpochLoader(DataLoader(Dataset(up(1).socket("w0"), tail="pad"), 8)), stepper()
+    for _ in islice(loader, batches):
+        step()
+    loader = pickle.loads(pickle.dumps(loader))
+    assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
+
+
 def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     _optimizer = torch.optim.SGD(model.parameters())
@@ -342,6 +364,23 @@ def test_an_optimizer_is_found_though_the_collector_is_frozen(open_dataset):
         assert samples_before(loader) == 0
     finally:
         gc.unfreeze()
+
+
+@pytest.mark.parametrize("way", ["max_norm", "mask"])
+def test_a_forward_pass_that_writes_to_its_weights_is_no_update(open_dataset, way):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    embedding = torch.nn.Embedding.from_pretrained(
+        torch.ones(5, 2), False, max_norm=2 if way == "max_norm" else None
+    )
+    embedding.weight.data[2:] = 9
+    _optimizer = torch.optim.SGD([*model.parameters(), embedding.weight])
+    for number, batch in enumerate(islice(loader, 5)):
+        if way == "mask":
+            embedding.weight.data[0] = 0
+        (model(**batch)["loss"] + embedding(torch.tensor(number)).sum()).backward()
+        assert samples_before(loader) == 0
+    model.weight.data += 1
+    assert samples_before(loader) == 40
 
 
 def test_a_position_from_before_the_first_gradient_leaves_out_its_batch(open_dataset, order):
@@ -927,6 +966,31 @@ def test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch(up, tmp_pa
     run_group(tmp_path, log_the_next_epoch_on_some_ranks, [up(1).socket("w0")] * 2)
 
 
+SENT_PROGRAM = """
+loader = after_batches_that_took_no_step(Dataset(socket, tail="pad", transform=lambda key, _: key))
+for epoch in range(loader.next_epoch, EPOCHS):
+    lengths.append(loader.next_pass_length())
+    break
+"""
+
+
+def run_with_the_source_on_one_rank(folder, rank, socket):
+    """As under Ray, which sends a function to other machines without its file."""
+    (own := folder / f"machine{rank}").mkdir()
+    os.chdir(own)
+    if rank == 0:
+        (own / "sent.py").write_text(SENT_PROGRAM)
+    lengths = []
+    names = {name: it for name, it in globals().items() if not name.startswith("__")}
+    exec(compile(SENT_PROGRAM, "sent.py", "exec"), names | {"socket": socket, "lengths": lengths})
+    (folder / f"{rank}.json").write_text(json.dumps(lengths))
+
+
+def test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source(up, tmp_path):
+    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
+
+
 def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):
     loader = after_batches_that_took_no_step(open_dataset())
     print(loader.next_epoch)
@@ -1430,6 +1494,69 @@ def test_a_short_rest_may_be_trained_on_before_the_loop(open_dataset, order):
         for batch in loader:
             loop.train(batch)
     assert loop.stepped_on == order[88:]
+
+
+def test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for batch in loader:
+        if len(loop.model.trained_on) > 1000:
+            break
+        loop.backward(batch)
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    assert loop.stepped_on == order[88:]
+
+
+def warm_up_by_islice(loader, most):
+    for batch in islice(loader, most):
+        Loop().backward(batch)
+
+
+def warm_up_by_zip(loader, most):
+    for _, batch in zip(range(most), loader, strict=False):
+        Loop().backward(batch)
+
+
+def warm_up_by_break(loader, most):
+    for number, batch in enumerate(loader):
+        if number == most:
+            break
+        Loop().backward(batch)
+
+
+@pytest.mark.parametrize("warm_up", [warm_up_by_islice, warm_up_by_zip, warm_up_by_break])
+@pytest.mark.parametrize("left", [1, 2])
+def test_a_loop_that_counts_its_epochs_gets_a_short_rest_after_warm_ups(open_dataset, order, warm_up, left):
+    loader = resumed_after(13 - left, open_dataset)
+    warm_up(loader, 3)
+    warm_up(loader, 3)
+    assert (loader.next_epoch, loader.next_pass_length()) == (0, left)
+    assert numbers_in(loader) == order[8 * (13 - left) : 101]
+
+
+def test_a_loop_that_is_bounded_by_its_pass_leaves_a_short_rest_that_had_no_step(open_dataset, order):
+    loader, loop = resumed_after(11, open_dataset), Loop()
+    for _ in range(EPOCHS):
+        length = loader.next_pass_length()
+        for batch in islice(loader, length):
+            loop.backward(batch)
+    assert loop.model.trained_on == order[88:]
+
+
+def test_looks_of_unknown_length_do_not_use_up_a_short_rest(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    for _ in range(2):
+        for batch in islice(loader, 1 + 2):
+            Loop().backward(batch)
+    assert [number for _ in range(loader.next_epoch, EPOCHS) for number in numbers_in(loader)] == order[88:]
+
+
+def test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs(open_dataset, order):
+    loader = resumed_after(11, open_dataset)
+    for _ in islice(loader, 1 + 2):
+        pass
+    assert numbers_in(loader) == order[88:101]
 
 
 def test_a_warm_up_does_not_use_up_a_rest_of_one_batch(open_dataset, order):

@@ -16,7 +16,7 @@ from typing import Any
 import torch
 
 from reshuffle.torch._loader import Consumer, callers, consumer_at, current_consumer
-from reshuffle.torch._private import count_nodes, uncompiled
+from reshuffle.torch._private import count_nodes, uncompiled, uses_of_weights
 from reshuffle.torch._variables import Array, Opaque, as_array, parts_of, read_since, variables_of
 
 # How far up the stack to look for copies.
@@ -31,9 +31,12 @@ class Batch(Opaque):
     def __init__(self, batch: object) -> None:
         parts = parts_of([batch])
         arrays = [array for it in parts if (array := as_array(it))]
-        self.shapes = {it.shape for it in arrays}
+        self.shapes, self.parts = {it.shape for it in arrays}, len(arrays)
         self.sizes = {shape[0] for shape in self.shapes if shape}
         self.nodes = count_nodes()
+        self.is_for_gradients = torch.is_grad_enabled()
+        self.is_in_graph = False
+        """Whether the backward pass that is about to run comes from its forward pass."""
         self.containers = (list, tuple, dict, type(batch))
         self.had_by: set[Consumer] = set()
         """The code that had it at the latest fetch."""
@@ -78,7 +81,7 @@ class Batch(Opaque):
         return None if last.is_for_statement or frame in self.frames else last
 
     def may_be_held(self) -> bool:
-        return self.is_alive() or self.handed_on_to() is not None
+        return self.is_in_graph or self.is_alive() or self.handed_on_to() is not None
 
 
 class Held(Opaque):
@@ -92,13 +95,15 @@ class Held(Opaque):
         self.ahead: int | None = None
         """How many batches of the first burst lie beyond the one last worked on, if that is evident."""
         self.ahead_at_step: int | None = None
+        self.least_lead = 0
+        """How many batches the loop's graph has shown it to hold, in two bursts."""
         self.alive = 0
         """How many of the latest batches were held, as work on the latest burst began. 0 if not known."""
         self._was_holding = bool(earlier and earlier.is_holding and not earlier._bursts_left)
         self._is_in_groups: bool = bool(earlier and earlier._is_in_groups)
         self._may_have_held = self._may_be_wrapped = True
         self._bursts_left: int = 2
-        self._burst = self._first_burst = 0
+        self._burst = self._first_burst = self._evaluated = 0
         self._batches: deque[Batch] = deque(maxlen=MOST_HELD)
         self._consumer = Consumer(None, False)
         # What the callers had at the latest fetch.
@@ -113,19 +118,23 @@ class Held(Opaque):
         self.alive = 0
         if not self._bursts_left:
             return
+        self._forget_evaluated()
         self._consumer, self._burst = current_consumer(), self._burst + 1
         new = Batch(batch)
-        if self._burst <= MOST_HELD:
+        if self._burst + (0 if new.is_for_gradients else self._evaluated) <= MOST_HELD:
             self._look_at_callers(new)
         self._batches.append(new)
 
     @uncompiled
-    def see_work(self, *, is_open: bool, is_step: bool, passes: int, steps: int) -> None:
+    def see_work(self, losses: Iterable[Any] | None, *, is_open: bool, passes: int, steps: int) -> None:
         """Call it before a backward pass, which frees its batch. The counts are those of earlier bursts."""
-        burst, self._burst = self._burst, 0
+        is_step = losses is None
+        if self._burst and len(self._batches) > 1:
+            self._batches[-2].is_in_graph = losses is not None and self._has_fetched_after_forward(losses)
+        burst, evaluated, self._burst, self._evaluated = self._burst, self._evaluated, 0, 0
         if burst:
             self._bursts_left -= 1
-            alive = [it.may_be_held() for it in reversed(self._batches)][1:]
+            alive = [it.may_be_held() for it in reversed(self._batches)][1:] + [False] * bool(evaluated)
             self.alive = 1 + alive.index(False) if False in alive else 0
             if self._bursts_left:
                 self._judge_first(burst, is_open)
@@ -133,12 +142,31 @@ class Held(Opaque):
                 self._judge_second(burst, passes, steps)
         elif self.ahead and self._bursts_left == 1 and not is_step:
             self.ahead = self._count_ahead()
+        for batch in self._batches:
+            batch.is_in_graph = False
         # A compiled step is seen only later, when the loop may have its next batch.
         if is_step:
             self.ahead_at_step = self.ahead
         if not self._bursts_left:
             self._batches.clear()
             self._arrays.clear()
+
+    def _forget_evaluated(self) -> None:
+        """Leaves out what an evaluation has drawn and dropped, while the loop holds an earlier batch."""
+        if not any(it.is_for_gradients and it.is_alive() for it in self._batches):
+            return
+        for batch in list(islice(reversed(self._batches), self._burst)):
+            if not (batch.is_for_gradients or batch.may_be_held()):
+                self._batches.remove(batch)
+                self._burst, self._evaluated = self._burst - 1, self._evaluated + 1
+
+    def _has_fetched_after_forward(self, losses: Iterable[Any]) -> bool:
+        """Whether these losses used the weights only between the last two fetches."""
+        before, latest = self._batches[-2], self._batches[-1]
+        if before.nodes == latest.nodes or not (uses := uses_of_weights(losses)):
+            return False
+        is_between = before.nodes <= min(uses) and max(uses) < latest.nodes
+        return is_between and not latest.is_among(parts_of(self._read_since_fetch(), latest.containers))
 
     def _judge_first(self, burst: int, is_open: bool) -> None:
         self._first_burst, self._may_have_held = burst, self.may_hold()
@@ -148,7 +176,7 @@ class Held(Opaque):
         elif not self._may_have_held:
             self._bursts_left = int(burst > 1)
             self._batches.clear()
-        elif ahead := self._count_ahead():
+        elif ahead := self._count_ahead() or int(self._batches[-2].is_in_graph):
             self.is_holding, self.ahead = True, ahead
         elif is_open and self._only_keeps_the_one_before():
             self._bursts_left = 0
@@ -162,6 +190,7 @@ class Held(Opaque):
         elif self._may_have_held and self.may_hold():
             # Not so a loop that keeps every batch, nor one that gathers several for a single step.
             self.is_holding |= (burst == 1 and self.alive > 0) or steps > 1
+            self.least_lead = int(self._batches[-2].is_in_graph)
         else:
             self.is_holding = False
 
@@ -220,7 +249,7 @@ class Held(Opaque):
         if batches[0].is_among(own):
             ahead = _first_among(batches, parts_of(self._read_since_fetch()))
             return 1 if ahead is None else ahead
-        if not self._is_wrapped():
+        if not self._is_wrapped() or self._has_gathered_a_copy(own):
             return None
         sizes = {array.shape[0] for it in own if (array := as_array(it)) and array.shape}
         for ahead, batch in enumerate(batches):
@@ -233,6 +262,20 @@ class Held(Opaque):
             if last and last.code in at_work and batch.sizes & sizes:
                 return ahead
         return None
+
+    def _has_gathered_a_copy(self, own: list[Any]) -> bool:
+        """Whether a list of the loop's has the batch before the latest, and then what looks like that one.
+
+        A wrapper makes its copy only after the look at a fetch.
+        """
+        before, latest = self._batches[-2], self._batches[-1]
+        for group in (it for it in own if type(it) is list and len(it) > 1):
+            arrays = [array for it in parts_of(group[-1:], latest.containers) if (array := as_array(it))]
+            is_new = not any(it.has_gradient or _is_of(list(self._batches), it) for it in arrays)
+            is_like = len(arrays) == latest.parts and {it.shape for it in arrays} == latest.shapes
+            if is_new and is_like and before.is_among(parts_of(group[-2:-1], latest.containers)):
+                return True
+        return False
 
     def _is_wrapped(self) -> bool:
         """Whether other code than that at work has fetched the latest batch, and had the one before."""
