@@ -58,4 +58,5 @@ A mend in the sender was tried first: no short datagram beside a short repair. I
 
 The deadline stays. A job with lasting loss may pass it only while frames that were sent again have taken a third of the cap since the epoch began. A frame counts once for each worker, and all of them for no more than one corpus a worker.
 So a job whose link has room is held to 120 s as before, and neither a standstill nor a loop of requests earns time. With a sender that never answers for one block, the seed still fails.
+A second reader found that time earned could still be spent idle: at a7ab934 the epoch comes after 147 s, and had earned 206. So past 120 s, new resends must also cross in every 5 s. The seed's longest gap is 0.15 s.
 The test is `a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck`, in `crates/sim/tests/seeds.rs`.

@@ -26,6 +26,8 @@ const EPOCH_DEADLINE: Duration = Duration::from_secs(120);
 /// Beyond that time, lost datagrams that are sent again must have taken one part in so many of the cap all along.
 /// Senders leave up to half of it to requests, announcements and pings.
 const CAP_PER_RESENT_BYTE: u64 = 3;
+/// And some must cross in each such time, or what they have earned could be spent on a standstill.
+const RESENDS_CROSS_EVERY: Duration = Duration::from_secs(5);
 
 /// What a master's crash may cause to be sent twice, however many senders and relays there are.
 const RESENT_BYTES_A_CRASH: u64 = 96 << 10;
@@ -252,11 +254,14 @@ impl World {
         let loses = link.loss.rate > 0.0 || fabric.loses_runs.is_some();
         let Some(cap) = link.bits_per_second.filter(|_| loses) else { return Ok(false) };
         let pass_bytes = spec.sizes.bytes() + 2 * OVERHEAD_BYTES * u64::from(spec.sizes.samples());
-        let most_bytes = workers.len() as u64 * pass_bytes;
+        let (most_bytes, mut last_bytes) = (workers.len() as u64 * pass_bytes, None);
         loop {
             let bytes = (self.judge.link.resent_bytes - resent_bytes).min(most_bytes);
             let deadline = began + Duration::from_secs(CAP_PER_RESENT_BYTE * 8 * bytes / cap);
-            if self.now >= deadline || self.run_until(deadline, &done)? {
+            if self.now >= deadline
+                || last_bytes.replace(bytes) == Some(bytes)
+                || self.run_until(deadline.min(self.now + RESENDS_CROSS_EVERY), &done)?
+            {
                 return Ok(done(self));
             }
         }
