@@ -506,6 +506,18 @@ def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, co
     assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
 
 
+def test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch(site, corpus):
+    *others, moved = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    moved.cut_power()
+    train(later := site.launch("c"), 1, corpus)
+    successor = site.start("d", NNODES=3, NODE_RANK=2)
+    successor.await_line("waiting for the later launch to end")
+    assert "keep-command" not in successor.nodes()
+    finish(later)
+    assert train([*others, successor], 1, corpus) == ["w0", "w1", "w2"]
+
+
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])
 def test_one_machines_wild_id_does_not_keep_later_launches_from_taking_effect(site, corpus, launch_id):
     run_an_epoch(site, corpus, "ab")

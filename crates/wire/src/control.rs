@@ -117,7 +117,14 @@ pub enum ToMaster {
         follows: Option<(JobId, Term)>,
     },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
-    AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
+    AskLaunch {
+        launch: LaunchId,
+        worker: String,
+        has_ended: bool,
+        /// The machine goes on in a later launch, since this one cannot without it.
+        #[serde(default)]
+        has_moved: bool,
+    },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },
     /// A node's last word to a master that it leaves for one of this term.

@@ -19,13 +19,14 @@ use reshuffle_wire::{access::Role, control::LaunchId};
 use super::{
     Launch,
     keeper::Signals,
-    masters::{self, Reply},
+    masters::{self, News, Reply},
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::{LastLaunch, Outlook},
 };
 
 /// A master that is merely being started again listens within this.
 const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
+const SAY_MOVED_EVERY: Duration = Duration::from_secs(1);
 const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
 
 /// What this machine has found out about its last launch.
@@ -36,6 +37,10 @@ pub struct Earlier {
     /// The masters that have taken a call, and have not been found gone since.
     living: BTreeSet<SocketAddr>,
     masters_gone_since: Option<Instant>,
+    worker_heard_since: Option<Instant>,
+    /// The masters have heard a worker of this machine's name for longer than a dead one passes for live. That it is
+    /// missed later may only mean that it restarts.
+    has_successor: bool,
 }
 
 impl Earlier {
@@ -51,8 +56,15 @@ impl Earlier {
             return Ok(None);
         }
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
-        let replies = self.call_masters(last, &launch.security);
+        let cannot_evict = !last.evicts || self.outlook == Outlook::Headless;
+        let may_move = cannot_evict && !self.has_successor;
+        let replies =
+            self.call_masters(last, &launch.security, if may_move { News::HasMoved } else { News::None });
         let reports: Vec<_> = replies.iter().filter_map(Reply::report).collect();
+        if reports.iter().any(|report| !report.is_worker_silent) {
+            self.has_successor |=
+                self.worker_heard_since.get_or_insert_with(Instant::now).elapsed() > GONE_AFTER;
+        }
         let may_replace = args.replace && args.security.has(Role::Operator)?;
         let operator = may_replace.then(|| args.security.load(&[Role::Operator])).transpose()?;
         let awaited = format!("an earlier launch of this job to end, at {masters}");
@@ -73,8 +85,7 @@ impl Earlier {
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let cannot_evict = !last.evicts || self.outlook == Outlook::Headless;
-                let needs_this_machine = cannot_evict && reports.iter().all(|report| report.misses_worker);
+                let needs_this_machine = may_move && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
@@ -99,6 +110,9 @@ impl Earlier {
             }
         };
         self.is_out_of_the_way = objection.is_none();
+        if self.is_out_of_the_way && may_move && !self.living.is_empty() {
+            Signals::kept_from_threads(|| keep_the_place_empty(last.clone(), launch.security.clone()));
+        }
         Ok(objection)
     }
 
@@ -110,15 +124,17 @@ impl Earlier {
         } else if !last.may_go_on || matches!(self.outlook, Outlook::Settled | Outlook::Headless) {
             return true;
         } else {
-            self.call_masters(last, &launch.security).iter().all(|reply| matches!(reply, Reply::Gone))
+            self.call_masters(last, &launch.security, News::None)
+                .iter()
+                .all(|reply| matches!(reply, Reply::Gone))
         };
         let since = self.masters_gone_since.unwrap_or_else(Instant::now);
         self.masters_gone_since = (are_masters_gone && !has_leader).then_some(since);
         self.masters_gone_since.is_some_and(|since| since.elapsed() >= GONE_AFTER)
     }
 
-    fn call_masters(&mut self, last: &LastLaunch, security: &Security) -> Vec<Reply> {
-        let replies = last.call_masters(security, false);
+    fn call_masters(&mut self, last: &LastLaunch, security: &Security, news: News) -> Vec<Reply> {
+        let replies = last.call_masters(security, news);
         for (master, reply) in last.masters.iter().zip(&replies) {
             match reply {
                 Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
@@ -152,7 +168,9 @@ impl Stranger {
         if !leads {
             let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
             let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
-            if !masters::call(&masters, (job, id), "", false, &launch.security).iter().any(Reply::shows_life)
+            if !masters::call(&masters, (job, id), "", News::None, &launch.security)
+                .iter()
+                .any(Reply::shows_life)
             {
                 self.quiet_since = Some(since);
             }
@@ -163,6 +181,20 @@ impl Stranger {
                 .into()
         }))
     }
+}
+
+/// The earlier launch could go on if its head gave this machine's place to another.
+fn keep_the_place_empty(last: LastLaunch, security: Security) {
+    thread::spawn(move || {
+        let mut seen_at = Instant::now();
+        while seen_at.elapsed() < GONE_AFTER {
+            thread::sleep(last.pause(SAY_MOVED_EVERY));
+            if !last.call_masters(&security, News::HasMoved).iter().all(|reply| matches!(reply, Reply::Gone))
+            {
+                seen_at = Instant::now();
+            }
+        }
+    });
 }
 
 fn end_once_in_reach(last: LastLaunch, operator: Security) {

@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
-    masters::ASK_WITHIN,
+    masters::{ASK_WITHIN, News},
     place::MachineCount,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
@@ -81,7 +81,8 @@ impl Lookout {
                 has_told_of_end = now.has_ended;
                 let look = Look {
                     has_told_of_end,
-                    reports: record.ask_masters(&security, now.has_ended),
+                    reports: record
+                        .ask_masters(&security, if now.has_ended { News::HasEnded } else { News::None }),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
                 if send.send(look).is_err() {

@@ -22,6 +22,7 @@ use super::{
     Launch,
     earlier::{Earlier, Stranger},
     keeper::Signals,
+    masters::News,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -81,13 +82,14 @@ impl Launch {
         }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
-            let is_heard = || record.ask_masters(&self.security, false).iter().any(|it| !it.is_worker_silent);
+            let is_heard =
+                || record.ask_masters(&self.security, News::None).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
         if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
-                || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
+                || Ok(record.ask_masters(&self.security, News::None).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         Ok(start)

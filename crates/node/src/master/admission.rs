@@ -56,8 +56,8 @@ impl Master {
                 let standing = self.answer_the_roll(now, voided, out);
                 self.answer_and_close(now, link, Order::Standing(standing), out)
             }
-            ToMaster::AskLaunch { launch, worker, has_ended } => {
-                let report = self.report_on_launch(now, launch, worker, has_ended);
+            ToMaster::AskLaunch { launch, worker, has_ended, has_moved } => {
+                let report = self.report_on_launch(now, launch, worker, has_ended, has_moved);
                 self.answer_and_close(now, link, Order::Launch(Box::new(report)), out)
             }
             ToMaster::EndLaunch { launch } => {

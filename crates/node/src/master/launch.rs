@@ -26,6 +26,10 @@ use crate::{Outbox, Time, names::some_of};
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
 const LATER_FOR_EACH_MACHINE: Duration = Duration::from_millis(50);
 
+fn silent_after(members: &Membership) -> Duration {
+    RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count()
+}
+
 /// The launch that a master was started for.
 pub struct OwnLaunch {
     pub id: LaunchId,
@@ -35,18 +39,26 @@ pub struct OwnLaunch {
     is_replaced: bool,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
+    /// The members whose machines are in a later launch, with when each last said so. That launch has begun because
+    /// this one lacks them, so nobody may take their places.
+    moved_at: BTreeMap<String, Time>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        Self { id, members, ended: BTreeSet::new(), is_replaced: false, asked_at: BTreeMap::new() }
+        let (ended, asked_at, moved_at) = Default::default();
+        Self { id, members, ended, is_replaced: false, asked_at, moved_at }
+    }
+
+    fn has_moved(&self, now: Time, name: &str) -> bool {
+        self.moved_at.get(name).is_some_and(|&at| now < at + silent_after(&self.members))
     }
 
     /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
     fn silent_runs(&mut self, now: Time, asker: &str, members: &Membership) -> Vec<String> {
         let names: BTreeSet<_> = members.names().iter().chain(self.members.names()).collect();
         self.asked_at.retain(|name, _| name != asker && names.contains(name));
-        let patience = RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count();
+        let patience = silent_after(members);
         let is_silent =
             |name: &&String| now >= *self.asked_at.entry(name.to_string()).or_insert(now) + patience;
         names.into_iter().filter(is_silent).cloned().collect()
@@ -72,12 +84,18 @@ impl Master {
         theirs: LaunchId,
         worker: String,
         has_ended: bool,
+        has_moved: bool,
     ) -> LaunchReport {
         let (roster, slot) = (&self.record.state.roster, self.workers.get(&worker));
         let is_member = roster.members.contains(&worker);
         let known_version = slot.and_then(|slot| Some(slot.report.as_ref()?.roster_version));
         let awaited = self
             .awaited_by_launch(now)
+            .or_else(|| {
+                let is_elsewhere = self.launch.as_ref()?.has_moved(now, &worker);
+                is_elsewhere
+                    .then(|| format!("the later launch to end in which the machine of {worker} is now"))
+            })
             .or_else(|| (!self.election.is_won()).then(|| "a master to lead".into()))
             .or_else(|| {
                 let is_seated = is_member && known_version == Some(roster.version);
@@ -86,10 +104,14 @@ impl Master {
         let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
         let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
-        if let Some(own) = self.launch.as_mut().filter(|own| own.id == theirs) {
-            silent = own.silent_runs(now, &worker, &roster.members);
-            own.ended.remove(&worker);
-            own.ended.extend((has_ended && slot.is_some()).then_some(worker));
+        match self.launch.as_mut().filter(|own| own.id == theirs) {
+            Some(own) if has_moved => own.moved_at.extend(misses_worker.then_some((worker, now))),
+            Some(own) => {
+                silent = own.silent_runs(now, &worker, &roster.members);
+                own.ended.remove(&worker);
+                own.ended.extend((has_ended && slot.is_some()).then_some(worker));
+            }
+            None => {}
         }
         let own = self.launch.as_ref();
         let ended = own.map(|own| own.ended.clone()).unwrap_or_default();
@@ -138,6 +160,11 @@ impl Master {
         if theirs.is_some_and(|theirs| theirs < recorded.max(own.unwrap_or(0))) {
             return Some(Order::Refused(format!(
                 "a later launch has taken the job over, without this process of worker {name}"
+            )));
+        }
+        if theirs == own && self.launch.as_ref().is_some_and(|own| own.has_moved(now, name)) {
+            return Some(Order::WrongJob(format!(
+                "the machine of worker {name} is in a later launch; stop that"
             )));
         }
         // This master is the one left over. A worker may lie, so the master does not exit on its word.
