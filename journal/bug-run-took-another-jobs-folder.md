@@ -17,9 +17,13 @@ A survivor that was now of rank 0 took the folder in which it had been tried alo
 That first went by the launch's first members, so a job that had begun on one machine and grown lost to a trial on two. `launch.json` now says whether the line allowed only one machine
 (`test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two`).
 
-**Still open.** Any other trial of the same job under the same `--dir` leaves a folder like the job's own, and only the rank tells them apart.
-A tester of the operator's tools found two more forms, for which no fix has been tried. The preference for a folder of several itself makes a job that has shrunk to one machine lose to a trial on two, whatever the rank
-(`test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two`). And since it goes by the line, 0.1.0's notes all count as of several
-(`test_a_survivor_passes_over_the_folder_in_which_the_first_release_tried_it_alone`).
+**In the end.** Each of those guesses left another form: an elastic trial that stayed alone, a job that had shrunk to one machine, 0.1.0's notes. The size of a launch and a machine's rank say nothing of which was the trial.
+Two facts do. A launch knows [which launches it has taken over from](bug-an-earlier-launch-went-on.md), so the folders of a job fall into lines. And a folder notes whether another line was running beside it as it began.
+The job is the line that was there first, or by 0.1.0's notes that of the lowest number. The rank chooses only among the folders of its last launch, for machines that have several `run`s.
+
+The second line may still be the job, launched again beside a leftover by machines of which none remembered that. So each machine tells the head of such a line, if it has reached at least the first one's epoch.
+If it has as many members as the new launch but other names, and as many machines remember it, the launch is refused and names both folders. In any other case the choice costs at most a slice's fetch.
+
+The tests are `test_a_survivor_passes_over_*`, `test_a_job_that_*` and `test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their_slices_differ` in `tests/test_run.py`.
 
 **Cases.** `run_takes_the_wrong_folder`, also with `--link`, `relaunch_takes_the_trials_folder`, `upgrade_takes_the_other_jobs_folder`, `survivor_takes_the_trials_folder`, `grown_job_takes_the_trials_folders`, `survivor_folder`.

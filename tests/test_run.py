@@ -369,6 +369,44 @@ def test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_
     assert train(site.launch("bd"), 2, corpus)[0] == "w1"
 
 
+def test_a_survivor_passes_over_a_trials_folder_that_has_a_lower_number(site, corpus):
+    train(other := site.launch("b", "--seed", 1), 0, corpus)
+    site.new_port()
+    train(job := site.launch("ab"), 0, corpus)
+    finish(other)
+    site.new_port()
+    train(trial := site.launch("b"), 0, corpus)
+    finish(job + trial)
+    assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_a_job_that_was_launched_again_beside_a_leftover_keeps_its_new_folder(site, corpus):
+    head, leftover = first = site.launch("ab")
+    train(first, 0, corpus)
+    leftover.signal_all(signal.SIGSTOP)
+    head.cut_power()
+    train(second := site.launch("ab"), 1, corpus)
+    finish(second)
+    leftover.cut_power()
+    site.launch("ab")[1].await_line(f"logs are in {leftover.dir}/run-1")
+
+
+@pytest.mark.parametrize("others_epoch", [0, 2])
+def test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their_slices_differ(
+    site, corpus, others_epoch
+):
+    train(first := site.launch("ab"), 1, corpus)
+    site.new_port()
+    train(second := site.launch("b"), others_epoch, corpus)
+    finish(first + second)
+    if others_epoch == 0:
+        assert train(site.launch("b"), 3, corpus) == ["w1"]
+    else:
+        assert_refused_by_all(site.launch("b", command=["true"]), "hold separate launches of this job")
+        shutil.rmtree(second[0].dir / "run-0")
+        assert train(site.launch("b"), 3, corpus) == ["w0"]
+
+
 def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):
     def start(rank):
         return site.start("ab"[rank], NNODES="1:2", NODE_RANK=rank, PET_RDZV_CONF="last_call_timeout=1")

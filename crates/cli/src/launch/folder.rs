@@ -30,7 +30,7 @@ use reshuffle_wire::{access::Role, control::JobState, control::LaunchId};
 use super::{
     job::Request,
     place::Place,
-    rendezvous::protocol::{Job, LastLaunch, Origin, Released, Standing},
+    rendezvous::protocol::{Job, LastLaunch, Origin, Released, Rival, Standing, Start},
     wait::Wait,
 };
 use crate::{host, logging};
@@ -49,6 +49,9 @@ pub struct MachineFolder {
     pub socket: PathBuf,
     /// As it was when the folder was claimed.
     last: Option<LastLaunch>,
+    pub(super) rivals: Vec<Rival>,
+    /// The launches in the folders that were passed over, since they were in use.
+    beside: Vec<LastLaunch>,
     handle: Folder,
     /// A lock on a folder holds only on one machine. This one also keeps out others that share the file system.
     _lock: File,
@@ -56,7 +59,7 @@ pub struct MachineFolder {
 
 impl MachineFolder {
     /// Takes a folder under `root` that neither another `run` nor any node holds. Of several, it prefers those of the
-    /// job that is asked for, then those that this rank had last, and then the first.
+    /// job that is asked for, a trial's last, then those that this rank had, and then the first.
     pub(super) fn claim(root: Option<&Path>, request: &Request, place: &Place) -> Result<Self> {
         let mode = if root.is_some() { 0o755 } else { 0o700 };
         let root = std::path::absolute(root.map_or_else(default_root, Path::to_owned))?;
@@ -76,29 +79,38 @@ impl MachineFolder {
             let its_own = known.iter().filter(|(_, last)| last.job == job);
             its_own.filter_map(|(_, last)| request.likeness(job, last.origin.as_ref())).max()
         };
+        // The job is the one that was here first. A rank tells apart only the folders of its own launches.
+        let first_of = |job| {
+            let its_own = known.iter().filter(|(_, last)| last.job == job);
+            its_own.min_by_key(|(number, last)| (last.began_beside_another, *number))
+        };
         let with_merit = |(number, last): &(u32, LastLaunch)| {
             let (likeness, had_our_rank) = (likeness(last.job), last.rank == place.rank);
-            // A machine that is tried alone has rank 0, as a survivor may have now.
-            let was_for_several = likeness.is_some() && place.machines.max > 1 && !last.is_for_one_machine;
-            let merit = (likeness, was_for_several, had_our_rank);
+            let is_the_jobs =
+                likeness.is_some() && first_of(last.job).is_some_and(|(_, it)| it.is_in_line_with(last));
+            let is_latest =
+                likeness.is_some() && known.iter().all(|(_, other)| !other.follows.contains(&last.id));
+            let merit = (likeness, is_the_jobs, is_latest, had_our_rank);
             (likeness.is_some() || had_our_rank).then_some((Reverse(merit), *number))
         };
         let preferred: BTreeSet<_> = known.iter().filter_map(with_merit).collect();
         let paths = preferred.into_iter().map(|(_, number)| number).chain(0..).map(numbered);
-        let mut held: Option<PathBuf> = None;
+        let mut held: Vec<(PathBuf, LastLaunch)> = Vec::new();
         for path in paths.filter(|path| !belongs_to_another_user(path)) {
             match Self::claim_exactly(&path) {
-                Ok(folder) => {
-                    if let (Some(held), None) = (held, folder.last_launch()) {
+                Ok(mut folder) => {
+                    if let (Some((held, _)), None) = (held.last(), folder.last_launch()) {
                         logging::warning(&format!(
                             "{} is in use, so this machine starts with no samples and no name; if an earlier launch still runs there, stop it first",
                             held.display()
                         ));
                     }
+                    let others = known.iter().map(|(number, last)| (numbered(*number), last));
+                    folder.rivals = others.filter_map(|(path, last)| folder.rival_in(&path, last)).collect();
+                    folder.beside = held.into_iter().map(|(_, last)| last).collect();
                     return Ok(folder);
                 }
-                Err(ClaimError::InUse) if read_last_launch(&path).is_some() => held = Some(path),
-                Err(ClaimError::InUse) => {}
+                Err(ClaimError::InUse) => held.extend(read_last_launch(&path).map(|last| (path, last))),
                 Err(ClaimError::Foreign(name)) => {
                     bail!("{} holds {name:?}, which is not ours; give another --dir", path.display())
                 }
@@ -110,6 +122,23 @@ impl MachineFolder {
         unreachable!("the numbers never run out")
     }
 
+    /// The launch in another folder, unless it runs, if it may be the one in which this folder's job went on.
+    fn rival_in(&self, path: &Path, theirs: &LastLaunch) -> Option<Rival> {
+        self.last_launch().filter(|own| own.job == theirs.job && !own.is_in_line_with(theirs))?;
+        let release = JobRecord::read(&open_workers_disk(path).ok()??).ok()??.state.release?;
+        let own_epoch = self.workers_state().and_then(|state| Some(state.release?.epoch));
+        (Some(release.epoch) >= own_epoch).then(|| Rival {
+            folders: [&self.path, path].map(|it| it.display().to_string()),
+            members: release.members,
+        })
+    }
+
+    /// Whether a launch of the job that this one has not ruled out held a folder beside this.
+    pub(super) fn is_beside_another(&self, start: &Start) -> bool {
+        let is_another = |id| id != start.launch && !start.follows.contains(&id);
+        self.beside.iter().any(|other| other.job == start.job && is_another(other.id))
+    }
+
     fn claim_exactly(path: &Path) -> Result<Self, ClaimError> {
         let handle = Folder::claim(path, |_| lock_in(path).exists())?;
         let lock = overwrite(&lock_in(path), &[])?;
@@ -118,7 +147,8 @@ impl MachineFolder {
             return Err(ClaimError::InUse);
         }
         let socket = path.join(format!("{:012x}.sock", host::random() >> 16));
-        let mut folder = Self { path: path.into(), socket, last: None, handle, _lock: lock };
+        let (last, rivals, beside) = Default::default();
+        let mut folder = Self { path: path.into(), socket, last, rivals, beside, handle, _lock: lock };
         for role in NODES_WITH_FOLDERS.into_iter().filter(|&role| folder.node_dir(role).exists()) {
             folder.lock_node_dir(role)?;
         }
@@ -344,7 +374,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         rank: None,
         origin: None,
         masters: Vec::new(),
-        is_for_one_machine: false,
+        began_beside_another: false,
         was_head: false,
         evicts: false,
         may_go_on: false,

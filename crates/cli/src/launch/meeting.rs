@@ -140,6 +140,7 @@ impl Launch {
             answers_for_last: self.launch_to_rule_out().is_some(),
             disk: self.args.disk.limit(),
             standing: self.folder.standing(),
+            rivals: self.folder.rivals.clone(),
             released: self.folder.released(),
         })
     }

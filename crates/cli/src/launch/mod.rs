@@ -138,7 +138,7 @@ impl Launch {
             rank,
             origin,
             masters,
-            is_for_one_machine: self.place.machines.max == 1,
+            began_beside_another: self.folder.is_beside_another(start),
             was_head: start.is_head,
             evicts,
             may_go_on,

@@ -10,7 +10,7 @@ use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::control::LaunchId;
 
 use super::protocol::{
-    Arrival, EarlierJob, LastLaunch, NodeKind, Outlook, Recorded, Released, Roles, Settings,
+    Arrival, EarlierJob, LastLaunch, NodeKind, Outlook, Recorded, Released, Rival, Roles, Settings,
 };
 
 const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
@@ -119,10 +119,34 @@ pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> 
     }
     let former = same_members.or(resumed.map(|it| it.latest));
     let mut free = name_candidates(former).filter(|name| taken.insert(name.clone()));
-    Ok(names
+    let names: Vec<_> = names
         .into_iter()
         .map(|name| name.or_else(|| free.next()).expect("candidates never run out"))
-        .collect())
+        .collect();
+    let votes_for = |members: &Membership| {
+        let remembers = |(machine, own): &(&&Arrival, &Option<Remembered>)| {
+            own.is_some_and(|own| {
+                own.latest == members || machine.rivals.iter().any(|it| it.members == *members)
+            })
+        };
+        machines.iter().zip(&remembered).filter(remembers).count()
+    };
+    // If no machine remembers it, etcd has settled that.
+    let to_beat = resumed.map(|it| votes_for(it.latest)).filter(|&votes| votes > 0);
+    for machine in machines.iter().filter(|it| it.last_launch_of(job).is_some()) {
+        for Rival { folders: [own, other], members } in &machine.rivals {
+            let has_other_slices =
+                members.names().len() == names.len() && !names.iter().all(|name| members.contains(name));
+            if has_other_slices && to_beat.is_some_and(|votes| votes_for(members) >= votes) {
+                return Err(format!(
+                    "on {}, {own} and {other} hold separate launches of this job, whose slices differ; on each \
+                     machine, delete the one that you are not resuming",
+                    machine.host
+                ));
+            }
+        }
+    }
+    Ok(names)
 }
 
 /// The last launch with the members that most machines remember. Of several, one with as many machines as there are

@@ -105,6 +105,17 @@ pub struct Arrival {
     pub standing: Option<Standing>,
     #[serde(default)]
     pub released: Option<Released>,
+    #[serde(default)]
+    pub rivals: Vec<Rival>,
+}
+
+/// A launch of the job in another of a machine's folders, which ran beside the last one and has come at least as far.
+/// It may have been a trial, or the job itself, launched again beside a leftover.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rival {
+    /// The one that the machine has taken, and the rival's.
+    pub folders: [String; 2],
+    pub members: Membership,
 }
 
 /// The last release in a machine's worker's record. Its members need not be those that the launch began with.
@@ -224,9 +235,9 @@ pub struct LastLaunch {
     pub origin: Option<Origin>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
-    /// It could never have had another. `members` does not tell, since a launch may grow.
+    /// Another launch of the job was running under the same `--dir`, so this one counts as a trial.
     #[serde(default)]
-    pub is_for_one_machine: bool,
+    pub began_beside_another: bool,
     /// This folder's `run` was its head.
     #[serde(default)]
     pub was_head: bool,
@@ -252,6 +263,11 @@ pub struct LastLaunch {
 impl LastLaunch {
     /// Ids are times in milliseconds, so none comes near this.
     const MAX_ID: LaunchId = 1 << 60;
+
+    /// Whether the two are one launch, or one has taken over from the other.
+    pub fn is_in_line_with(&self, other: &Self) -> bool {
+        self.id == other.id || self.follows.contains(&other.id) || other.follows.contains(&self.id)
+    }
 
     pub fn is_sound(&self) -> bool {
         self.id < Self::MAX_ID && Membership::check_name(&self.worker).is_ok()

@@ -38,6 +38,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         answers_for_last: true,
         standing: None,
         released: None,
+        rivals: Vec::new(),
     }
 }
 
@@ -182,7 +183,7 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         rank: None,
         origin: None,
         masters: Vec::new(),
-        is_for_one_machine: false,
+        began_beside_another: false,
         was_head: false,
         evicts: true,
         may_go_on: true,
