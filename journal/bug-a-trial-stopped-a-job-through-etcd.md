@@ -22,4 +22,7 @@ Masters that reach neither etcd nor the trial for so long count as lost, as they
 **Another path.** A tester of the operator's tools named a copy of the corpus, on a new head and a machine that had left the job. That machine did not take its last launch for one of this line's job,
 and the head's took it to answer for that launch, so nobody waited. A machine now says whether it does (`test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_has_left`).
 
+**Other credentials.** The same tester gave the later launch new ones. No master answered it, and since both used etcd it went on: it ended the job, or with another `--etcd-job` ran beside it.
+Now etcd counts only under the same name, and a master that turns the credentials down is waited for while its launch leads there (`test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials`).
+
 **Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`, `other_path_ends_the_job`.

@@ -16,7 +16,7 @@ still went on beside the later launch. Now the later one waits (`launch/earlier.
 | every master's machine has refused calls for longer than a restart takes, or has another launch's master | has no master |
 | half of the last release's members have come, and half of the members since | lacks the majority for another release |
 | one of its machines was in a launch that had ruled it out | was over by then |
-| both use etcd | is stopped by that |
+| both use etcd, under one name | is stopped by that |
 
 The third row goes by the latest record on any worker here, and not by the launch's first members, which may have been evicted one by one. A release needs a majority
 of the one before, and all its own members, so one of these machines has been told the members of every release. After `--replace`, `run` goes on asking the silent masters to end.

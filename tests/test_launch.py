@@ -221,6 +221,21 @@ def test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_
     assert [machine.process.poll() for machine in others] == [None, None]
 
 
+@pytest.mark.parametrize("name", ["mine", "another"])
+def test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials(
+    site, corpus, etcd, tmp_path, name
+):
+    for folder in ("old", "new"):
+        subprocess.run(["reshuffle", "credentials", tmp_path / folder], check=True)
+    *others, left = job = site.launch("abc", "--etcd", etcd.url, "--etcd-job", "mine", "--credentials", "old")
+    train(job, 0, corpus)
+    left.cut_power()
+    site.new_port()
+    flags = ["--etcd", etcd.url, "--etcd-job", name, "--credentials", "new", "--launch-timeout", "10s"]
+    assert_refused_by_all(site.launch("c", *flags, command=["true"]), "an earlier launch of this job to end")
+    assert [machine.process.poll() for machine in others] == [None, None]
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):

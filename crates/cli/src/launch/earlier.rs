@@ -79,6 +79,13 @@ impl Earlier {
         let is_silent =
             !self.living.is_empty() || self.outlook == Outlook::MayGoOn && !replies.iter().all(is_gone);
 
+        let shares_etcd = last.has_etcd && args.has_etcd() && last.etcd_job == args.etcd_job;
+        let is_locked = replies.iter().any(|reply| matches!(reply, Reply::Locked));
+        let leads = || {
+            args.etcd_of(last.job.id)
+                .is_ok_and(|it| it.at_any_member(Etcd::leading_launch) == Ok(Some(last.id)))
+        };
+
         let objection = match operator {
             Some(operator) if !reports.is_empty() => {
                 last.ask_to_end(&operator);
@@ -93,7 +100,10 @@ impl Earlier {
                     )
                 })
             }
-            _ if !may_go_on || last.has_etcd && args.has_etcd() => None,
+            _ if shares_etcd && is_locked && !args.replace && leads() => {
+                Some(format!("{awaited}, which has other credentials; stop it there, or give --replace"))
+            }
+            _ if !may_go_on || shares_etcd => None,
             operator if args.replace => {
                 if let Some(operator) = operator {
                     Signals::kept_from_threads(|| end_once_in_reach(last.clone(), operator));
@@ -139,7 +149,7 @@ impl Earlier {
             match reply {
                 Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
                 Reply::Gone => _ = self.living.remove(master),
-                Reply::Unknown => {}
+                Reply::Locked | Reply::Unknown => {}
             }
         }
         replies

@@ -74,7 +74,7 @@ pub struct LaunchFlags {
     etcd: EtcdFlag,
     /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
     #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
-    etcd_job: Option<String>,
+    pub etcd_job: Option<String>,
     #[command(flatten)]
     metrics: MetricsFlag,
     #[command(flatten)]

@@ -379,6 +379,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         evicts: false,
         may_go_on: false,
         has_etcd: false,
+        etcd_job: None,
         follows: Vec::new(),
         handovers: Vec::new(),
         voted_after: 0,

@@ -4,7 +4,10 @@
 use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
 use reshuffle_plan::JobId;
-use reshuffle_shell::{operator, security::Security};
+use reshuffle_shell::{
+    operator,
+    security::{Security, SecurityError},
+};
 use reshuffle_wire::{
     control::{LaunchId, Order, ToMaster},
     status::LaunchReport,
@@ -33,6 +36,8 @@ pub enum Reply {
     Mute,
     /// The machine answers that nothing listens there, or has a master of another launch.
     Gone,
+    /// What listens there has other credentials. It may be of any job.
+    Locked,
     Unknown,
 }
 
@@ -58,10 +63,12 @@ pub fn call(
     let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended, has_moved };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
-    let replies = answers.into_iter().map(|answer| match answer.map_err(|error| error.kind()) {
+    let replies = answers.into_iter().map(|answer| match answer {
         Ok(Order::Launch(report)) if (report.job, report.launch) == (job, launch) => Reply::Report(report),
-        Ok(Order::Launch(_)) | Err(ErrorKind::ConnectionRefused) => Reply::Gone,
-        Err(ErrorKind::WouldBlock) => Reply::Mute,
+        Ok(Order::Launch(_)) => Reply::Gone,
+        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reply::Gone,
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Reply::Mute,
+        Err(error) if SecurityError::within(&error).is_some() => Reply::Locked,
         _ => Reply::Unknown,
     });
     replies.collect()

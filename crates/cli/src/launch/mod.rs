@@ -143,6 +143,7 @@ impl Launch {
             evicts,
             may_go_on,
             has_etcd,
+            etcd_job: self.args.etcd_job.clone(),
             follows,
             handovers,
             voted_after,

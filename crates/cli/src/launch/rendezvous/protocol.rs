@@ -249,6 +249,9 @@ pub struct LastLaunch {
     pub may_go_on: bool,
     #[serde(default)]
     pub has_etcd: bool,
+    /// `--etcd-job`
+    #[serde(default)]
+    pub etcd_job: Option<String>,
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
     pub follows: Vec<LaunchId>,

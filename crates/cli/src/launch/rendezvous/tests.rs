@@ -188,6 +188,7 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         evicts: true,
         may_go_on: true,
         has_etcd: false,
+        etcd_job: None,
         follows,
         handovers: Vec::new(),
         voted_after: 0,
