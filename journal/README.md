@@ -234,6 +234,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
 - [A machine that could never go on held the next launch up](bug-a-leftover-held-a-launch-up.md)
+- [A machine came back without its master](bug-a-returning-machine-had-no-master.md)
 - [A successor revived an earlier launch](bug-a-successor-revived-an-earlier-launch.md)
 - [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)

@@ -131,6 +131,31 @@ def test_a_replacement_waits_for_the_worker_of_a_machine_whose_run_alone_was_pau
     assert train([*others, replacement], 1, corpus) == ["w0", "w1", "w2"]
 
 
+@pytest.mark.parametrize(("before", "after"), [("abc", "abc"), ("ab", "ad")], ids=["rebooted", "emptied"])
+def test_a_machine_that_takes_its_place_back_starts_its_master_again(site, corpus, before, after):
+    flags = ["--masters", 2, "--launch-timeout", "60s"]
+    head, *others = site.launch(before, *flags)
+    train([head, *others], 0, corpus)
+    for machine in others:
+        machine.cut_power()
+    back = [
+        site.start(after[rank], *flags, NNODES=len(after), NODE_RANK=rank) for rank in range(1, len(after))
+    ]
+    train([head, *back], 1, corpus)
+    assert "master" in back[0].nodes()
+    finish([head, *back])
+
+
+def test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address(
+    network, corpus, monkeypatch
+):
+    head, lost = network.launch("ab", "--masters", 2)
+    train([head, lost], 0, corpus)
+    network.lose(lost)
+    monkeypatch.setattr("launches.PATIENCE_S", 40)
+    train([head, network.start("c", "--masters", 2, NNODES=2, NODE_RANK=1, MASTER_ADDR="a")], 1, corpus)
+
+
 @pytest.mark.parametrize("ending", ["fails", "is killed"])
 def test_a_machine_that_is_started_again_at_once_has_its_old_name(site, corpus, ending):
     def start(host):

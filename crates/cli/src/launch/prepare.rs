@@ -4,12 +4,12 @@
 use std::{
     panic,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_shell::ledger::etcd::Etcd;
@@ -37,6 +37,7 @@ use crate::{
 };
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
 /// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
 const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
 
@@ -64,7 +65,8 @@ impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
     pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<Start> {
         let mut found = Findings::default();
-        let start = self.await_the_others(meeting, &mut found)?;
+        let mut start = self.await_the_others(meeting, &mut found)?;
+        let offered = start.roles.0.pop_if(|(kind, _)| start.is_late && *kind == NodeKind::Master);
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
         let record = self.record_of(&start);
@@ -86,13 +88,39 @@ impl Launch {
                 || record.ask_masters(&self.security, News::None).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
-        if self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
+        if offered.is_some() || self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
                 || Ok(record.ask_masters(&self.security, News::None).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
+        if let Some((_, number)) = offered {
+            match self.prepare_master_again(&start, number) {
+                Ok(()) => start.roles.0.push((NodeKind::Master, number)),
+                Err(error) => {
+                    logging::warning(&format!("this machine's master is not started again: {error:#}"))
+                }
+            }
+        }
         Ok(start)
+    }
+
+    /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
+    fn prepare_master_again(self: &Arc<Self>, start: &Start, number: usize) -> Result<()> {
+        let port = start.masters.get(number).context("the head names no such master")?.port();
+        ensure!(claim_port(port)? == port, "port {port} is in use");
+        let job = self.args.job.resuming(Some(start.job.scheme));
+        let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
+        if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
+            return Ok(());
+        }
+        let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
+        let index = move || _ = send.send(launch.index(&Roles::default()));
+        Signals::kept_from_threads(|| thread::spawn(index));
+        let manifest =
+            indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
+        ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");
+        self.keep(&manifest)
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes

@@ -280,6 +280,7 @@ fn participants(
             address,
             roles,
             is_head: arrival.incarnation == head,
+            is_late: false,
             succeeds_another: false,
         };
         Participant::new(now, arrival, start)

@@ -328,6 +328,9 @@ pub struct Start {
     pub roles: Roles,
     #[serde(default)]
     pub is_head: bool,
+    /// It has come after the start. Any master among its roles is that of the machine whose place it takes.
+    #[serde(default)]
+    pub is_late: bool,
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,

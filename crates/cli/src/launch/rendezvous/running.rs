@@ -44,7 +44,6 @@ pub struct Participant {
     host: String,
     rank: Option<u32>,
     start: Start,
-    has_joined_late: bool,
     /// Its command has started, so the launch has taken effect.
     has_begun: bool,
     stage: Stage,
@@ -61,7 +60,6 @@ impl Participant {
             host: arrival.host.clone(),
             rank: arrival.rank,
             start,
-            has_joined_late: false,
             has_begun: false,
             stage: Stage::Running,
             heard_at: now,
@@ -180,7 +178,7 @@ impl Running {
 
     fn roll(&self, now: Time) -> Roll {
         let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
-        let joined = self.machines.values().filter(|machine| machine.has_joined_late && !machine.has_begun);
+        let joined = self.machines.values().filter(|machine| machine.start.is_late && !machine.has_begun);
         Roll {
             joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
             ended: self
@@ -208,14 +206,14 @@ impl Running {
         }
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
-        for machine in machines().filter(|machine| machine.has_begun || !machine.has_joined_late) {
+        for machine in machines().filter(|machine| machine.has_begun || !machine.start.is_late) {
             let is_vital = needs_all || !machine.start.roles.is_empty();
             if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
         if needs_all && !self.count.is_fixed() && !self.head().is_absent(now) {
-            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.has_joined_late;
+            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.start.is_late;
             let present = machines().filter(|machine| !machine.is_absent(now)).count();
             if machines().any(is_missed) && present >= self.count.min {
                 return Some(FromHead::StartOver);
@@ -264,7 +262,7 @@ impl Running {
                     self.handovers.push(worker.clone());
                     self.has_stray_master |= stage == Stage::Running && roles.has(NodeKind::Master);
                 }
-                // Its other nodes are not started again, so the launch may end here.
+                // Its sender and relay are not started again, so the launch may end here.
                 if !roles.is_empty() && self.last_word(now).is_some() {
                     return Err(NEXT_LAUNCH);
                 }
@@ -283,6 +281,7 @@ impl Running {
             address: arrival.address,
             roles: Roles::default(),
             is_head: false,
+            is_late: true,
             succeeds_another,
             handovers: self.handovers.clone(),
             ..self.head().start.clone()
@@ -292,8 +291,13 @@ impl Running {
         for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
             master.set_ip(arrival.head_address);
         }
-        let machine = Participant { has_joined_late: true, ..Participant::new(now, arrival, start) };
-        self.machines.insert(arrival.incarnation, machine);
+        // Workers that have restarted wait for every master that they list, and that list is fixed.
+        let number = start.beside_masters.iter().position(|name| *name == start.worker);
+        let can_run = |&number: &usize| {
+            start.masters[number].ip() == arrival.address && arrival.may_run.contains(&NodeKind::Master)
+        };
+        start.roles.0.extend(number.filter(can_run).map(|number| (NodeKind::Master, number)));
+        self.machines.insert(arrival.incarnation, Participant::new(now, arrival, start));
         Ok(())
     }
 }
