@@ -14,8 +14,12 @@ so it also keeps out a machine that has been evicted already. The electorate tak
 **Later.** A tester of this fix found that a newcomer was added again by any master's machine that had never seen it as a member. The head now lists a newcomer only until its command begins,
 and the machine that adds it notes that at once. It must be listed at two looks, which costs a newcomer up to a second (`test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed_it_all`).
 
-**Still open.** A removal that comes before the newcomer's command has begun may be undone: by a master's machine that never saw it as a member, or by one whose request the removal overtook.
-Each sees just what it would if the joining had been lost, which it must repeat. Letting only the leader's machine add was tried. It left the second form, and no newcomer joined while that machine's `run` was paused.
-A fix needs the roster to say which machine was removed, and not only its name, since a replacement takes that.
+**Before its command.** A removal that came before the newcomer's command had begun was undone too: by a master's machine that never saw it as a member, or by one whose request the removal overtook.
+Each saw just what it would if the joining had been lost, which it must repeat. Letting only the leader's machine add was tried. It left the second form, and no newcomer joined while that machine's `run` was paused.
+Now the master decides. It remembers which process was removed, since a replacement takes the name, and `run` asks by a request of its own, which passes over that process. The newcomer's `run` then exits with 2 after 10 s.
+The tests are `test_*_a_newcomer_that_was_removed_*` and `test_a_newcomer_that_was_removed_*` in `tests/test_launch.py`.
+
+**Still open.** That memory lasts as long as both processes. If the master or the newcomer's worker restarts before the newcomer's `run` has left, a machine that missed the joining may still repeat it
+(`test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted`). A fix needs the roster to list the joinings that it has taken, which changes every worker's record. That has not been tried.
 
 **Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`, `standby_adds_a_removed_newcomer`.

@@ -402,7 +402,8 @@ def members_at(masters):
     return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
 
 
-def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began(site, corpus):
+def remove_a_newcomer_unseen_by_a_standby(site, corpus):
+    """The `run` of each stays paused."""
     machines, start, masters = start_with_room_for_a_fourth(site, corpus, 2)
     machines[1].process.send_signal(signal.SIGSTOP)
     newcomer = start()
@@ -412,8 +413,34 @@ def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_b
     # The first returns once the joining is confirmed.
     for verb in ("add", "remove"):
         subprocess.run(["reshuffle", "members", masters, verb, "w3"], check=True)
+    return machines, newcomer, masters
+
+
+def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began(site, corpus):
+    machines, _, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
     machines[1].process.send_signal(signal.SIGCONT)
     time.sleep(4)  # `run` looks every second
+    assert "w3" not in members_at(masters)
+
+
+def test_a_newcomer_that_was_removed_leaves_and_may_come_again(site, corpus):
+    machines, newcomer, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
+    for machine in (machines[1], newcomer):
+        machine.process.send_signal(signal.SIGCONT)
+    # Its command may have begun just before the pause.
+    wait_until(lambda: newcomer.process.poll() == 2 or "keep-command" in newcomer.nodes(), "it has left")
+    newcomer.cut_power()
+    again = site.start("d", "--machines", "3:4", "--machine-rank", 3, "--masters", 2)
+    wait_until(lambda: "w3" in members_at(masters), "it is a member again")
+    train([*machines, again], 1, corpus)
+
+
+def test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted(site, corpus):
+    machines, _, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
+    for machine in machines[:2]:
+        os.kill(machine.nodes()["master"], signal.SIGKILL)
+    machines[1].process.send_signal(signal.SIGCONT)
+    time.sleep(15)
     assert "w3" not in members_at(masters)
 
 

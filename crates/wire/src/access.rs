@@ -133,7 +133,9 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         }
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
-        ToMaster::ChangeMembers { .. } | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
+        ToMaster::ChangeMembers { .. } | ToMaster::TakeIn { .. } | ToMaster::EndLaunch { .. } => {
+            CHANGE_MEMBERS
+        }
     }
 }
 

@@ -133,6 +133,8 @@ pub enum ToMaster {
     SenderTallies([(u64, Tally); 2]),
     /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
     Checkpoint(Checkpoint),
+    /// From a `reshuffle run`. As `ChangeMembers` that adds these, but for any whose process an operator has removed.
+    TakeIn { names: Vec<String> },
 }
 
 /// Some of one worker's needs.

@@ -88,6 +88,9 @@ pub struct LaunchReport {
     pub ended: Vec<String>,
     /// How long ago any other worker was last heard, if one is connected.
     pub last_at_work: Option<Duration>,
+    /// The worker is heard, and an operator has removed this very process.
+    #[serde(default)]
+    pub was_removed: bool,
     /// A later launch has asked this one to end.
     pub is_replaced: bool,
 }

@@ -139,7 +139,7 @@ impl Operator {
         if add.is_empty() {
             return Some(status);
         }
-        let request = ToMaster::ChangeMembers { add: add.clone(), remove: Vec::new(), force: false };
+        let request = ToMaster::TakeIn { names: add.clone() };
         let changed = self.launch.ask_leader(&self.security, &request);
         if changed.is_some() {
             let joined = roll.joined.iter().filter(|(_, name)| add.contains(name));

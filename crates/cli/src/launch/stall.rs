@@ -17,6 +17,8 @@ use super::{
 
 /// A trainer that has only just asked may be about to give up by itself.
 const DEADLOCK_AFTER: Duration = Duration::from_secs(5);
+/// The worker that was removed may be that of the machine before, and dead.
+const REMOVED_AFTER: Duration = Duration::from_secs(10);
 /// How much longer than `--evict-after` an eviction may take.
 const EVICTION_SLACK: Duration = Duration::from_secs(15);
 const REMEDY: &str = "launch again on the machines that you have";
@@ -107,9 +109,11 @@ impl Stalls {
         if reports.iter().any(|report| report.is_replaced) {
             return vec![("a later launch of this job has replaced this one".into(), Duration::ZERO)];
         }
-        // Until then the wait for the command's start has a line of its own.
+        // Any other wait for the command's start has a line of its own.
         if !situation.has_begun {
-            return Vec::new();
+            let was_removed = reports.iter().any(|report| report.was_removed);
+            let line = "an operator has removed this machine from the job";
+            return was_removed.then(|| (line.into(), REMOVED_AFTER)).into_iter().collect();
         }
         if reports.is_empty() {
             return vec![(

@@ -35,7 +35,7 @@ impl Master {
                     None => self.on_hello(now, link, hello, out),
                 }
             }
-            request @ ToMaster::ChangeMembers { .. }
+            request @ (ToMaster::ChangeMembers { .. } | ToMaster::TakeIn { .. })
                 if self.gathering_until.is_some() && self.pending_launch().is_none() =>
             {
                 self.deferred.retain(|(asker, _)| *asker != link);
@@ -46,6 +46,17 @@ impl Master {
                     Ok(()) => _ = self.unconfirmed.insert(link, PendingChange::new(now, add, remove, force)),
                     Err(line) => self.answer_and_close(now, link, Order::Refused(line), out),
                 }
+            }
+            ToMaster::TakeIn { names }
+                if names.iter().any(|it| self.was_removed(it) && !self.hears(now, it)) =>
+            {
+                let line = "a worker that is not heard may be one that was removed".into();
+                self.answer_and_close(now, link, Order::Refused(line), out)
+            }
+            ToMaster::TakeIn { names: mut add } => {
+                add.retain(|name| !self.was_removed(name));
+                let change = ToMaster::ChangeMembers { add, remove: Vec::new(), force: false };
+                self.on_first_message(now, link, change, out)
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
             ToMaster::AskStanding { voided, follows } => {

@@ -16,6 +16,7 @@ use std::{
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::{JobState, Launch, LaunchId, Order},
+    frame::Incarnation,
     status::LaunchReport,
 };
 
@@ -42,12 +43,14 @@ pub struct OwnLaunch {
     /// The members whose machines are in a later launch, with when each last said so. That launch has begun because
     /// this one lacks them, so nobody may take their places.
     moved_at: BTreeMap<String, Time>,
+    /// The last process of each name that an operator has removed. A replacement may take the name.
+    removed: BTreeMap<String, Incarnation>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        let (ended, asked_at, moved_at) = Default::default();
-        Self { id, members, ended, is_replaced: false, asked_at, moved_at }
+        let (ended, asked_at, moved_at, removed) = Default::default();
+        Self { id, members, ended, is_replaced: false, asked_at, moved_at, removed }
     }
 
     fn has_moved(&self, now: Time, name: &str) -> bool {
@@ -103,6 +106,7 @@ impl Master {
             });
         let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
+        let was_removed = !is_worker_silent && self.was_removed(&worker);
         let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
         match self.launch.as_mut().filter(|own| own.id == theirs) {
             Some(own) if has_moved => own.moved_at.extend(misses_worker.then_some((worker, now))),
@@ -132,6 +136,7 @@ impl Master {
             silent,
             last_at_work,
             ended: ended.into_iter().collect(),
+            was_removed,
             is_replaced: own.is_some_and(|own| own.is_replaced),
         }
     }
@@ -140,6 +145,22 @@ impl Master {
     /// for it, which an eviction would hide.
     pub(super) fn has_command_ended(&self, worker: &str) -> bool {
         self.launch.as_ref().is_some_and(|own| own.ended.contains(worker))
+    }
+
+    pub(super) fn note_removal(&mut self, names: &[String]) {
+        if let Some(own) = &mut self.launch {
+            let process = |name: &String| Some((name.clone(), self.workers.get(name)?.incarnation?));
+            own.removed.extend(names.iter().filter_map(process));
+        }
+    }
+
+    /// Whether the process that has the name now is out on an operator's word.
+    pub(super) fn was_removed(&self, name: &str) -> bool {
+        let roster = &self.record.state.roster;
+        let is_out = !roster.members.contains(name) && !roster.evicted.iter().any(|it| it == name);
+        let removed = self.launch.as_ref().and_then(|own| own.removed.get(name));
+        let process = self.workers.get(name).and_then(|slot| slot.incarnation);
+        is_out && removed.is_some_and(|&removed| process.is_none_or(|process| process == removed))
     }
 
     pub(super) fn end_launch(&mut self, theirs: LaunchId) {

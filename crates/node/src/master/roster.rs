@@ -115,6 +115,7 @@ impl Master {
             if takes_votes {
                 self.clear_workers(false);
             }
+            self.note_removal(remove);
             self.adopt_roster(now, roster, "an operator", out);
             if stays_confirmed {
                 self.record.confirm_minority();
