@@ -9,7 +9,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::TcpStream,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -21,7 +21,8 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
-use reshuffle_plan::SchemeKind;
+use reshuffle_node::worker::JobRecord;
+use reshuffle_plan::{Membership, SchemeKind};
 use reshuffle_shell::{
     operator::{self, OperatorError},
     security::Security,
@@ -121,9 +122,13 @@ impl Cluster {
         }
         // A master that has lost its record takes it only from workers that are most of its first members.
         let count = nodes.workers.names().len();
-        let founders = workers_before
-            .filter(|before| (1..count).contains(before) && cluster.folder.recorded_scheme().is_none());
-        cluster.start_masters(&corpus_args, job, nodes, founders.unwrap_or(count))?;
+        let is_blank = cluster.folder.recorded_scheme().is_none();
+        let founders = match workers_before.filter(|_| is_blank) {
+            Some(before) if (1..count).contains(&before) => Membership::numbered(before)?,
+            Some(before) if before > count => members_by_a_minority(&cluster.folder, nodes),
+            _ => nodes.workers.clone(),
+        };
+        cluster.start_masters(&corpus_args, job, nodes, &founders)?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
@@ -155,12 +160,15 @@ impl Cluster {
         corpus_args: &[String],
         job: &JobFlags,
         nodes: &NodeFlags,
-        founders: usize,
+        founders: &Membership,
     ) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
-        let first_members = ["--workers".to_owned(), founders.to_string()];
+        let first_members = match *founders == Membership::numbered(founders.names().len())? {
+            true => ["--workers".to_owned(), founders.count().to_string()],
+            false => ["--members".to_owned(), founders.names().join(",")],
+        };
         let election = masters::election_args(nodes, &self.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {
             let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
@@ -371,6 +379,17 @@ fn job_of_workers_folders(
         })?;
     }
     Ok(job)
+}
+
+/// The members by the latest record of the workers that are to start, unless most of them have one. A blank master
+/// takes it from so few only if it was started for those members.
+fn members_by_a_minority(folder: &RunFolder, nodes: &NodeFlags) -> Membership {
+    let dirs = nodes.workers.names().iter().map(|name| folder.node_dir("worker", name));
+    let record_in = |dir: PathBuf| JobRecord::read(&FolderDisk::open(&dir).ok()?).ok()?;
+    let records: Vec<_> = dirs.filter(|dir| dir.exists()).filter_map(record_in).collect();
+    let are_few = records.len() * 2 <= nodes.workers.names().len();
+    let latest = records.into_iter().max_by_key(|record| record.state.key()).filter(|_| are_few);
+    latest.map_or_else(|| nodes.workers.clone(), |record| record.state.roster.members)
 }
 
 fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
