@@ -6,12 +6,15 @@ Found by a tester of the operator's tools.
 
 **Cause.** Such a launch [is not waited for while it lacks this very machine](bug-an-earlier-launch-went-on.md). But it lacked that only until its head gave the place away.
 
-**Fix.** The call that finds the worker missing also tells the master that the machine has moved, and the later `run` repeats that every second. Until 10 s after the last such word, the master turns away any worker of that name,
-whose `run` says what it waits for. A machine that has seen a successor at work waits, even while that one's worker restarts.
+**Fix.** The call that finds the worker missing also tells the master that the machine has moved. The master saves that before it answers, and turns away any worker of that name, whose `run` says what it waits for.
+Only the machine itself lifts that, by coming back. One that has seen a successor at work waits, even while that one's worker restarts.
 
-**Cost.** A replacement waits while the machine that it replaces runs the same job under the same `--dir`, and 10 s more. So does a machine that comes back from such a test. Give a trial its own `--dir`.
-A master that is cut off from the later launch, or has just restarted, does not know, which is [what is left](bug-an-earlier-launch-went-on.md) of the other bug.
+At first the word was kept in memory, and lapsed unless it was repeated. The same tester let the successor in by a restart of the master, a pause of the later launch, or a third launch.
+To end the earlier launch instead would let a test of one machine stop a job that it could have come back to.
 
-**Test.** `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` in `tests/test_launch.py`.
+**Cost.** Once a machine has run the same job alone under the same `--dir`, it cannot be replaced in the launch that it left. Launch again, or give a trial its own `--dir`.
+A master that is out of reach is told only while the later launch runs, which is [what is left](bug-an-earlier-launch-went-on.md) of the other bug.
 
-**Cases.** `replaced_after_leaving`.
+**Test.** `test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch` in `tests/test_launch.py`.
+
+**Cases.** `replaced_after_leaving`, `moved_is_forgotten`.

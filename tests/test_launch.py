@@ -548,16 +548,18 @@ def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, co
     assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
 
 
-def test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch(site, corpus):
+def test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch(site, corpus):
     *others, moved = machines = site.launch("abc")
     train(machines, 0, corpus)
     moved.cut_power()
-    train(later := site.launch("c"), 1, corpus)
+    for _ in range(2):
+        run_an_epoch(site, corpus, "c")
+    os.kill(others[0].nodes()["master"], signal.SIGKILL)
     successor = site.start("d", NNODES=3, NODE_RANK=2)
-    successor.await_line("waiting for the later launch to end")
+    successor.await_line("waiting for the machine of w2 to come back from a later launch")
     assert "keep-command" not in successor.nodes()
-    finish(later)
-    assert train([*others, successor], 1, corpus) == ["w0", "w1", "w2"]
+    successor.cut_power()
+    assert train([*others, site.start("c", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
 
 
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])

@@ -121,9 +121,9 @@ pub enum ToMaster {
         launch: LaunchId,
         worker: String,
         has_ended: bool,
-        /// The machine goes on in a later launch, since this one cannot without it.
+        /// True if the machine goes on in a later launch, since this one cannot without it. False if it is back.
         #[serde(default)]
-        has_moved: bool,
+        has_moved: Option<bool>,
     },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },

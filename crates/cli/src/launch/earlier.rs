@@ -26,8 +26,7 @@ use super::{
 
 /// A master that is merely being started again listens within this.
 const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
-const SAY_MOVED_EVERY: Duration = Duration::from_secs(1);
-const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
+const CALL_AGAIN_EVERY: Duration = Duration::from_secs(5);
 
 /// What this machine has found out about its last launch.
 #[derive(Default)]
@@ -56,8 +55,7 @@ impl Earlier {
             return Ok(None);
         }
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
-        let cannot_evict = !last.evicts || self.outlook == Outlook::Headless;
-        let may_move = cannot_evict && !self.has_successor;
+        let may_move = !last.evicts && !self.has_successor;
         let replies =
             self.call_masters(last, &launch.security, if may_move { News::HasMoved } else { News::None });
         let reports: Vec<_> = replies.iter().filter_map(Reply::report).collect();
@@ -92,7 +90,8 @@ impl Earlier {
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let needs_this_machine = may_move && reports.iter().all(|report| report.misses_worker);
+                let cannot_go_on = may_move || self.outlook == Outlook::Headless;
+                let needs_this_machine = cannot_go_on && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
@@ -120,8 +119,8 @@ impl Earlier {
             }
         };
         self.is_out_of_the_way = objection.is_none();
-        if self.is_out_of_the_way && may_move && !self.living.is_empty() {
-            Signals::kept_from_threads(|| keep_the_place_empty(last.clone(), launch.security.clone()));
+        if self.is_out_of_the_way && may_move && reports.is_empty() && !last.was_head && !replies.is_empty() {
+            Signals::kept_from_threads(|| say_moved_once_in_reach(last.clone(), launch.security.clone()));
         }
         Ok(objection)
     }
@@ -194,14 +193,15 @@ impl Stranger {
 }
 
 /// The earlier launch could go on if its head gave this machine's place to another.
-fn keep_the_place_empty(last: LastLaunch, security: Security) {
+fn say_moved_once_in_reach(last: LastLaunch, security: Security) {
     thread::spawn(move || {
         let mut seen_at = Instant::now();
         while seen_at.elapsed() < GONE_AFTER {
-            thread::sleep(last.pause(SAY_MOVED_EVERY));
-            if !last.call_masters(&security, News::HasMoved).iter().all(|reply| matches!(reply, Reply::Gone))
-            {
-                seen_at = Instant::now();
+            thread::sleep(last.pause(CALL_AGAIN_EVERY));
+            match last.call_masters(&security, News::HasMoved)[..] {
+                [Reply::Gone] => {}
+                [Reply::Mute | Reply::Unknown] => seen_at = Instant::now(),
+                _ => return,
             }
         }
     });
@@ -210,7 +210,7 @@ fn keep_the_place_empty(last: LastLaunch, security: Security) {
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
     thread::spawn(move || {
         loop {
-            thread::sleep(last.pause(ASK_TO_END_EVERY));
+            thread::sleep(last.pause(CALL_AGAIN_EVERY));
             last.ask_to_end(&operator);
         }
     });

@@ -27,6 +27,8 @@ pub enum News {
     HasEnded,
     /// It goes on in a later launch, if the master misses its worker.
     HasMoved,
+    /// It has had this name in the launch, and is in no later one.
+    IsBack,
 }
 
 /// What comes of a call to the address of one of a launch's masters.
@@ -59,7 +61,8 @@ pub fn call(
     news: News,
     security: &Security,
 ) -> Vec<Reply> {
-    let (has_ended, has_moved) = (news == News::HasEnded, news == News::HasMoved);
+    let has_ended = news == News::HasEnded;
+    let has_moved = matches!(news, News::HasMoved | News::IsBack).then_some(news == News::HasMoved);
     let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended, has_moved };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);

@@ -88,10 +88,17 @@ impl Launch {
                 || record.ask_masters(&self.security, News::None).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
-        if offered.is_some() || self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master) {
+        let is_back = start.is_late
+            && self.folder.last_launch().is_some_and(|last| {
+                last.worker == start.worker
+                    && (last.id == start.launch || last.follows.contains(&start.launch))
+            });
+        let is_in_the_way = self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master);
+        if is_back || is_in_the_way || offered.is_some() {
+            let news = if is_back { News::IsBack } else { News::None };
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
-                || Ok(record.ask_masters(&self.security, News::None).is_empty().then(|| awaited.clone()));
+                || Ok(record.ask_masters(&self.security, news).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         if let Some((_, number)) = offered {

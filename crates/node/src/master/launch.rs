@@ -27,10 +27,6 @@ use crate::{Outbox, Time, names::some_of};
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
 const LATER_FOR_EACH_MACHINE: Duration = Duration::from_millis(50);
 
-fn silent_after(members: &Membership) -> Duration {
-    RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count()
-}
-
 /// The launch that a master was started for.
 pub struct OwnLaunch {
     pub id: LaunchId,
@@ -40,28 +36,21 @@ pub struct OwnLaunch {
     is_replaced: bool,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
-    /// The members whose machines are in a later launch, with when each last said so. That launch has begun because
-    /// this one lacks them, so nobody may take their places.
-    moved_at: BTreeMap<String, Time>,
     /// The last process of each name that an operator has removed. A replacement may take the name.
     removed: BTreeMap<String, Incarnation>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        let (ended, asked_at, moved_at, removed) = Default::default();
-        Self { id, members, ended, is_replaced: false, asked_at, moved_at, removed }
-    }
-
-    fn has_moved(&self, now: Time, name: &str) -> bool {
-        self.moved_at.get(name).is_some_and(|&at| now < at + silent_after(&self.members))
+        let (ended, asked_at, removed) = Default::default();
+        Self { id, members, ended, is_replaced: false, asked_at, removed }
     }
 
     /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
     fn silent_runs(&mut self, now: Time, asker: &str, members: &Membership) -> Vec<String> {
         let names: BTreeSet<_> = members.names().iter().chain(self.members.names()).collect();
         self.asked_at.retain(|name, _| name != asker && names.contains(name));
-        let patience = silent_after(members);
+        let patience = RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count();
         let is_silent =
             |name: &&String| now >= *self.asked_at.entry(name.to_string()).or_insert(now) + patience;
         names.into_iter().filter(is_silent).cloned().collect()
@@ -80,14 +69,14 @@ impl Master {
         Some(format!("{} to join the launch", some_of(names.filter(|name| !self.hears(now, name)))))
     }
 
-    /// The answer for the `reshuffle run` of a worker's machine. Its word counts only if it is of this launch.
+    /// The answer for the `reshuffle run` of a worker's machine. Its word counts only if it is of this launch, and one
+    /// that is on the move has none on its command.
     pub(super) fn report_on_launch(
         &mut self,
         now: Time,
         theirs: LaunchId,
         worker: String,
-        has_ended: bool,
-        has_moved: bool,
+        has_ended: Option<bool>,
     ) -> LaunchReport {
         let (roster, slot) = (&self.record.state.roster, self.workers.get(&worker));
         let is_member = roster.members.contains(&worker);
@@ -95,27 +84,23 @@ impl Master {
         let awaited = self
             .awaited_by_launch(now)
             .or_else(|| {
-                let is_elsewhere = self.launch.as_ref()?.has_moved(now, &worker);
-                is_elsewhere
-                    .then(|| format!("the later launch to end in which the machine of {worker} is now"))
+                let line =
+                    || format!("the machine of {worker} to come back from a later launch; or launch again");
+                self.has_moved(&worker).then(line)
             })
             .or_else(|| (!self.election.is_won()).then(|| "a master to lead".into()))
             .or_else(|| {
                 let is_seated = is_member && known_version == Some(roster.version);
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
-        let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
+        let misses_worker = self.misses(&worker);
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
         let was_removed = !is_worker_silent && self.was_removed(&worker);
         let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
-        match self.launch.as_mut().filter(|own| own.id == theirs) {
-            Some(own) if has_moved => own.moved_at.extend(misses_worker.then_some((worker, now))),
-            Some(own) => {
-                silent = own.silent_runs(now, &worker, &roster.members);
-                own.ended.remove(&worker);
-                own.ended.extend((has_ended && slot.is_some()).then_some(worker));
-            }
-            None => {}
+        if let Some((own, has_ended)) = self.launch.as_mut().filter(|own| own.id == theirs).zip(has_ended) {
+            silent = own.silent_runs(now, &worker, &roster.members);
+            own.ended.remove(&worker);
+            own.ended.extend((has_ended && slot.is_some()).then_some(worker));
         }
         let own = self.launch.as_ref();
         let ended = own.map(|own| own.ended.clone()).unwrap_or_default();
@@ -145,6 +130,25 @@ impl Master {
     /// for it, which an eviction would hide.
     pub(super) fn has_command_ended(&self, worker: &str) -> bool {
         self.launch.as_ref().is_some_and(|own| own.ended.contains(worker))
+    }
+
+    fn misses(&self, name: &str) -> bool {
+        self.record.state.roster.members.contains(name)
+            && self.workers.get(name).is_none_or(|slot| slot.link.is_none())
+    }
+
+    fn has_moved(&self, name: &str) -> bool {
+        self.launch.as_ref().is_some_and(|own| self.record.moved.contains(&(own.id, name.into())))
+    }
+
+    /// Saves it before the later launch can begin on this master's answer.
+    pub(super) fn note_move(&mut self, theirs: LaunchId, name: &str, has_moved: bool, out: &mut Outbox) {
+        let is_ours = self.launch.as_ref().is_some_and(|own| own.id == theirs);
+        if is_ours && has_moved != self.has_moved(name) && (!has_moved || self.misses(name)) {
+            self.record.moved.retain(|(launch, other)| *launch == theirs && other != name);
+            self.record.moved.extend(has_moved.then(|| (theirs, name.into())));
+            self.save(out);
+        }
     }
 
     pub(super) fn note_removal(&mut self, names: &[String]) {
@@ -183,9 +187,9 @@ impl Master {
                 "a later launch has taken the job over, without this process of worker {name}"
             )));
         }
-        if theirs == own && self.launch.as_ref().is_some_and(|own| own.has_moved(now, name)) {
+        if theirs == own && self.has_moved(name) {
             return Some(Order::WrongJob(format!(
-                "the machine of worker {name} is in a later launch; stop that"
+                "the machine of worker {name} has left for a later launch; launch again"
             )));
         }
         // This master is the one left over. A worker may lie, so the master does not exit on its word.
