@@ -1045,7 +1045,7 @@ fn a_first_master_that_has_been_asked_by_a_later_ones_node_lets_nobody_begin_a_j
         first.hang_up(W0);
         first.say(
             LinkId(99),
-            &ToMaster::AskStanding { voided: None, follows: Some((config(1).spec.id(), term)) },
+            &ToMaster::AskStanding { voided: None, follows: Some((config(1).spec.id(), term)), worker: None },
         );
         first.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
         assert_eq!(first.standing_told_to(RESTARTED).has_heard_of_another, term == 2);
@@ -1058,7 +1058,10 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
     let other_job = reshuffle_plan::JobId([1; 16]);
     for (is_shared, term) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
         let mut stage = Stage::start(config(1), None, AnyLedger { is_shared });
-        stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows: Some((other_job, term)) });
+        stage.say(
+            LinkId(99),
+            &ToMaster::AskStanding { voided: None, follows: Some((other_job, term)), worker: None },
+        );
         assert_eq!(begins_without_the_standby(&mut stage), term == 0);
         stage.greet(LinkId(40), "r0", RoleInfo::Relay { address: "r0".into() });
         stage.answer_polls(&[W0]);
@@ -1066,15 +1069,18 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
     }
 }
 
-/// The job that it has guessed has keys of its own in etcd. A new job whose other master is not running looks the same.
 #[test]
-#[ignore = "a known issue"]
-fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_first_is_silent() {
-    let mut stage = Stage::start(config(1), None, AnyLedger { is_shared: true });
-    stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
-    stage.report_roll_call(&[W0], RollCall { is_first: false, ..silent_standby() });
-    stage.answer_polls(&[W0]);
-    assert!(!stage.status().leads);
+fn a_master_tells_a_worker_of_another_whether_it_misses_that_name() {
+    let mut stage = elected(3);
+    stage.hang_up(W2);
+    for (name, does_without) in [("w1", true), ("w2", false), ("w3", true)] {
+        send_heartbeats(&mut stage, &[W0, W1], 1);
+        stage.say(
+            LinkId(99),
+            &ToMaster::AskStanding { voided: None, follows: None, worker: Some(name.into()) },
+        );
+        assert_eq!(stage.standing_told_to(LinkId(99)).does_without_the_asker, does_without, "{name}");
+    }
 }
 
 /// A node of the earlier job has called once, and no more for a minute.
@@ -1083,7 +1089,7 @@ fn with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_the_fi
 fn a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped() {
     let mut stage = Stage::new(1, Default::default());
     let follows = Some((reshuffle_plan::JobId([1; 16]), 1));
-    stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows });
+    stage.say(LinkId(99), &ToMaster::AskStanding { voided: None, follows, worker: None });
     stage.greet_as(W0, "w0", WORKER, listing_two(Voter::default()));
     send_heartbeats(&mut stage, &[W0], 300);
     stage.report_roll_call(&[W0], silent_standby());
@@ -1257,7 +1263,7 @@ fn a_majority_that_is_not_heard_is_removed_only_by_force_whatever_other_masters_
 fn term_of_an_idle_standby() -> u64 {
     let record = Record::new(0, JobState::new(config(1).spec, Roster::first(config(1).members), None));
     let mut standby = Stage::start(config(1), Some(record), AnyLedger { is_shared: false });
-    standby.say(W0, &ToMaster::AskStanding { voided: None, follows: None });
+    standby.say(W0, &ToMaster::AskStanding { voided: None, follows: None, worker: None });
     standby.standing_told_to(W0).ballot.term
 }
 
@@ -1374,6 +1380,41 @@ fn a_new_job_does_not_resume_a_leftover_that_has_the_same_workers() {
         job.0.answer_polls(&job.1);
         assert!(tells_of_an_epoch(&job) && job.0.status().leads);
     }
+}
+
+#[test]
+fn a_job_with_one_running_worker_goes_on_once_the_trainers_of_the_wiped_ones_ask_for_its_epoch_or_the_next() {
+    for (is_running, asked, leads) in [(true, 5, true), (true, 6, true), (true, 0, false), (false, 5, false)]
+    {
+        let (mut stage, mut state) = (Stage::new(3, Default::default()), record().state);
+        state.release.as_mut().unwrap().epoch = 5;
+        let voter = if is_running { caught_up_in(RUN, 1) } else { Voter::default() };
+        stage.greet_as(W0, "w0", remembering(Some(state), None), voter);
+        for (link, name) in [(W1, "w1"), (W2, "w2")] {
+            stage.greet(link, name, WORKER);
+            stage.say(
+                link,
+                &ToMaster::Worker(WorkerReport { awaited_epoch: Some(asked), ..Default::default() }),
+            );
+        }
+        (0..2).for_each(|_| stage.answer_polls(&[W0, W1, W2]));
+        assert_eq!(stage.status().leads, leads, "{is_running}, {asked}");
+    }
+}
+
+#[test]
+fn a_new_job_does_not_resume_one_that_has_left_a_minority_of_its_workers_running() {
+    let mut stage = Stage::new(3, Default::default());
+    stage.greet_as(W0, "w0", remembering(Some(record().state), None), caught_up_in(RUN, 1));
+    stage.greet(W1, "w1", WORKER);
+    stage.greet(W2, "w2", WORKER);
+    let mut job = (stage, vec![W0, W1, W2]);
+    (0..2).for_each(|_| job.0.answer_polls(&job.1));
+    assert!(!tells_of_an_epoch(&job) && !job.0.status().leads);
+    assert!(job.0.status().next.unwrap().blocked.unwrap().contains("keep --force"));
+    job.0.say(OPERATOR, &change(&[], &[], true));
+    job.0.answer_polls(&job.1);
+    assert!(tells_of_an_epoch(&job) && job.0.status().leads);
 }
 
 #[test]

@@ -31,6 +31,12 @@ impl Master {
         self.workers.get(name).is_some_and(|slot| slot.is_live(now))
     }
 
+    /// Whether or not they have a vote.
+    pub(super) fn hears_most_members(&self, now: Time) -> bool {
+        let live = self.members().filter(|(_, slot)| slot.is_live(now)).count();
+        live * 2 > self.record.state.roster.members.names().len()
+    }
+
     /// Counts the time since the last call against every worker, if a majority was heard then and is now.
     pub(super) fn count_silence(&mut self, now: Time, elapsed: Duration) {
         let has_majority = self.hears_majority(now);
@@ -111,6 +117,13 @@ impl Master {
         if let Some(doubt) = &self.doubtful_copy {
             return doubt.line.clone();
         }
+        if let Some(address) = self.other_job_ahead(now) {
+            return format!(
+                "the master at {address} has another job, which has begun; if these workers are that job's, stop \
+                 this master, or give it that job's manifest and settings; if they are a new job's, stop that one, \
+                 or take its address out of their --master"
+            );
+        }
         let members = self.record.state.roster.members.names();
         let missing: BTreeSet<_> =
             members.iter().chain(self.electorate.required()).filter(|name| !self.hears(now, name)).collect();
@@ -139,7 +152,7 @@ impl Master {
                     |name: &&String| self.workers[*name].votes.brought_run == self.record.state.run();
                 format!(
                     "this master's record is a copy from {}, and may be left from an earlier job; for a new job, \
-                     empty those folders and the master's{}; or go on from that folder by \
+                     stop their workers, and empty those folders and the master's{}; or go on from that folder by \
                      `reshuffle members RUN keep --force`",
                     some_of(members.iter().filter(has_it)),
                     if self.ledger.is_shared() {
