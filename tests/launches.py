@@ -129,9 +129,8 @@ class Site:
         for machine in self.machines:
             machine.cut_power()
             machine.process.communicate()
-            print(
-                f"--- {machine.log.name}, exit code {machine.process.returncode}\n{machine.log.read_text()[-3000:]}"
-            )
+            print(f"--- {machine.log.name}, exit code {machine.process.returncode}")
+            print(machine.log.read_text()[-3000:])
 
 
 class Network:

@@ -552,14 +552,33 @@ def test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch(site
     *others, moved = machines = site.launch("abc")
     train(machines, 0, corpus)
     moved.cut_power()
+    port = site.port
+    site.new_port()
     for _ in range(2):
-        run_an_epoch(site, corpus, "c")
+        run_an_epoch(site, corpus, "ec")
+    site.port = port
     os.kill(others[0].nodes()["master"], signal.SIGKILL)
     successor = site.start("d", NNODES=3, NODE_RANK=2)
     successor.await_line("waiting for the machine of w2 to come back from a later launch")
     assert "keep-command" not in successor.nodes()
     successor.cut_power()
     assert train([*others, site.start("c", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
+
+
+@pytest.mark.parametrize("trial", ["has ended", "runs"])
+def test_a_machine_that_is_tried_alone_gives_way_to_its_replacement(site, corpus, trial):
+    *others, pulled = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    pulled.cut_power()
+    run_an_epoch(site, corpus, "c")
+    if trial == "runs":
+        train(again := site.launch("c"), 1, corpus)
+    assert train([*others, site.start("d", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
+    if trial == "runs":
+        assert_refused_by_all(again, "goes on with another")
+    else:
+        again = site.launch("c", "--launch-timeout", "10s", command=["true"])
+        assert_refused_by_all(again, "an earlier launch of this job to end")
 
 
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])

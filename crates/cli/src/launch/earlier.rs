@@ -119,8 +119,12 @@ impl Earlier {
             }
         };
         self.is_out_of_the_way = objection.is_none();
-        if self.is_out_of_the_way && may_move && reports.is_empty() && !last.was_head && !replies.is_empty() {
-            Signals::kept_from_threads(|| say_moved_once_in_reach(last.clone(), launch.security.clone()));
+        if self.is_out_of_the_way && may_move && !last.was_head && !replies.is_empty() {
+            if launch.place.machines.max == 1 && !replies.iter().all(is_gone) {
+                _ = launch.lender.set(last.clone());
+            } else if reports.is_empty() {
+                Signals::kept_from_threads(|| say_moved_once_in_reach(last.clone(), launch.security.clone()));
+            }
         }
         Ok(objection)
     }

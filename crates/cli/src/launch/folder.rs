@@ -383,6 +383,7 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         follows: Vec::new(),
         handovers: Vec::new(),
         voted_after: 0,
+        lender: None,
     });
     Some(LastLaunch { origin, ..last })
 }

@@ -74,6 +74,12 @@ impl Launch {
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
             self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
+        if let Some(lender) =
+            self.folder.last_launch().and_then(|last| last.lender.as_deref()).filter(is_rival)
+        {
+            let mut earlier = Earlier::default();
+            self.wait_while(&mut meeting.attendee, lender, || earlier.objection(self, lender))?;
+        }
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self

@@ -36,14 +36,16 @@ pub struct OwnLaunch {
     is_replaced: bool,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
+    /// The members whose machines have moved on, and under whose names others have called since.
+    wanted: BTreeSet<String>,
     /// The last process of each name that an operator has removed. A replacement may take the name.
     removed: BTreeMap<String, Incarnation>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        let (ended, asked_at, removed) = Default::default();
-        Self { id, members, ended, is_replaced: false, asked_at, removed }
+        let (ended, asked_at, wanted, removed) = Default::default();
+        Self { id, members, ended, is_replaced: false, asked_at, wanted, removed }
     }
 
     /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
@@ -96,6 +98,7 @@ impl Master {
         let misses_worker = self.misses(&worker);
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
         let was_removed = !is_worker_silent && self.was_removed(&worker);
+        let is_place_wanted = self.launch.as_ref().is_some_and(|own| own.wanted.contains(&worker));
         let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
         if let Some((own, has_ended)) = self.launch.as_mut().filter(|own| own.id == theirs).zip(has_ended) {
             silent = own.silent_runs(now, &worker, &roster.members);
@@ -121,6 +124,7 @@ impl Master {
             silent,
             last_at_work,
             ended: ended.into_iter().collect(),
+            is_place_wanted,
             was_removed,
             is_replaced: own.is_some_and(|own| own.is_replaced),
         }
@@ -145,6 +149,9 @@ impl Master {
     pub(super) fn note_move(&mut self, theirs: LaunchId, name: &str, has_moved: bool, out: &mut Outbox) {
         let is_ours = self.launch.as_ref().is_some_and(|own| own.id == theirs);
         if is_ours && has_moved != self.has_moved(name) && (!has_moved || self.misses(name)) {
+            if let Some(own) = &mut self.launch {
+                own.wanted.remove(name);
+            }
             self.record.moved.retain(|(launch, other)| *launch == theirs && other != name);
             self.record.moved.extend(has_moved.then(|| (theirs, name.into())));
             self.save(out);
@@ -188,6 +195,7 @@ impl Master {
             )));
         }
         if theirs == own && self.has_moved(name) {
+            self.launch.as_mut()?.wanted.insert(name.into());
             return Some(Order::WrongJob(format!(
                 "the machine of worker {name} has left for a later launch; launch again"
             )));
