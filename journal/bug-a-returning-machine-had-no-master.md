@@ -14,6 +14,7 @@ Found by a tester of the operator's tools.
 
 **Still open.** A replacement at another address cannot run that master, and the job still waits for it if no majority of the workers has run throughout
 (`test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address`). The launch sees just what it would if that machine were only cut off, and its master had gone further.
+On one host, with `MIN:MAX` and credentials, the address seems to differ too.
 Only the operator can tell, by `members keep --force` or by launching again.
 
 **Cases.** `returned_machine_has_no_master`.

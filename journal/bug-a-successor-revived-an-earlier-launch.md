@@ -20,4 +20,7 @@ A master that is out of reach is told only while the later launch runs, which is
 
 **Tests.** `test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch` and `test_a_machine_that_is_tried_alone_gives_way_to_its_replacement` in `tests/test_launch.py`.
 
+**Still open.** A master that loses its folder forgets who has moved, and a later launch of several machines does not give way
+(`test_no_machine_takes_the_place_of_one_that_has_moved_though_the_master_has_lost_its_record`). To have the head keep the word too is left to try.
+
 **Cases.** `replaced_after_leaving`, `moved_is_forgotten`, `test_on_a_pulled_machine`.

@@ -565,6 +565,23 @@ def test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch(site
     assert train([*others, site.start("c", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
 
 
+def test_no_machine_takes_the_place_of_one_that_has_moved_though_the_master_has_lost_its_record(site, corpus):
+    head, _, moved = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    moved.cut_power()
+    port = site.port
+    site.new_port()
+    train(site.launch("ec"), 1, corpus)
+    site.port = port
+    master = head.nodes()["master"]
+    os.kill(master, signal.SIGSTOP)
+    shutil.rmtree(head.dir / "run-0/master")
+    os.kill(master, signal.SIGKILL)
+    successor = site.start("d", "--launch-timeout", "20s", NNODES=3, NODE_RANK=2)
+    wait_until(lambda: successor.process.poll() or "keep-command" in successor.nodes(), "it begins or ends")
+    assert successor.process.poll() == 2
+
+
 @pytest.mark.parametrize("trial", ["has ended", "runs"])
 def test_a_machine_that_is_tried_alone_gives_way_to_its_replacement(site, corpus, trial):
     *others, pulled = machines = site.launch("abc")

@@ -27,7 +27,8 @@ impl Loan {
         let watch = move || {
             while stopped.recv_timeout(ASK_EVERY) == Err(RecvTimeoutError::Timeout) {
                 let reports = asked.ask_masters(&credentials, News::HasMoved);
-                if reports.iter().any(|report| report.is_place_wanted) {
+                // A master that has lost its record may have let the other in.
+                if reports.iter().any(|report| report.is_place_wanted || !report.is_worker_silent) {
                     return;
                 }
             }

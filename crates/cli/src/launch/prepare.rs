@@ -95,6 +95,7 @@ impl Launch {
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
         let is_back = start.is_late
+            && !self.evicts()
             && self.folder.last_launch().is_some_and(|last| {
                 last.worker == start.worker
                     && (last.id == start.launch || last.follows.contains(&start.launch))
