@@ -133,7 +133,7 @@ impl Launch {
             return Ok(());
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let index = move || _ = send.send(launch.index(&Roles::default()));
+        let index = move || _ = send.send(launch.index(&Roles::default(), &[]));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
