@@ -221,6 +221,21 @@ def test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_
     assert [machine.process.poll() for machine in others] == [None, None]
 
 
+@pytest.mark.parametrize("name", ["mine", "another"])
+def test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials(
+    site, corpus, etcd, tmp_path, name
+):
+    for folder in ("old", "new"):
+        subprocess.run(["reshuffle", "credentials", tmp_path / folder], check=True)
+    *others, left = job = site.launch("abc", "--etcd", etcd.url, "--etcd-job", "mine", "--credentials", "old")
+    train(job, 0, corpus)
+    left.cut_power()
+    site.new_port()
+    flags = ["--etcd", etcd.url, "--etcd-job", name, "--credentials", "new", "--launch-timeout", "10s"]
+    assert_refused_by_all(site.launch("c", *flags, command=["true"]), "an earlier launch of this job to end")
+    assert [machine.process.poll() for machine in others] == [None, None]
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):
@@ -387,7 +402,8 @@ def members_at(masters):
     return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
 
 
-def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began(site, corpus):
+def remove_a_newcomer_unseen_by_a_standby(site, corpus):
+    """The `run` of each stays paused."""
     machines, start, masters = start_with_room_for_a_fourth(site, corpus, 2)
     machines[1].process.send_signal(signal.SIGSTOP)
     newcomer = start()
@@ -397,8 +413,34 @@ def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_b
     # The first returns once the joining is confirmed.
     for verb in ("add", "remove"):
         subprocess.run(["reshuffle", "members", masters, verb, "w3"], check=True)
+    return machines, newcomer, masters
+
+
+def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began(site, corpus):
+    machines, _, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
     machines[1].process.send_signal(signal.SIGCONT)
     time.sleep(4)  # `run` looks every second
+    assert "w3" not in members_at(masters)
+
+
+def test_a_newcomer_that_was_removed_leaves_and_may_come_again(site, corpus):
+    machines, newcomer, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
+    for machine in (machines[1], newcomer):
+        machine.process.send_signal(signal.SIGCONT)
+    # Its command may have begun just before the pause.
+    wait_until(lambda: newcomer.process.poll() == 2 or "keep-command" in newcomer.nodes(), "it has left")
+    newcomer.cut_power()
+    again = site.start("d", "--machines", "3:4", "--machine-rank", 3, "--masters", 2)
+    wait_until(lambda: "w3" in members_at(masters), "it is a member again")
+    train([*machines, again], 1, corpus)
+
+
+def test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted(site, corpus):
+    machines, _, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
+    for machine in machines[:2]:
+        os.kill(machine.nodes()["master"], signal.SIGKILL)
+    machines[1].process.send_signal(signal.SIGCONT)
+    time.sleep(15)
     assert "w3" not in members_at(masters)
 
 
@@ -504,6 +546,56 @@ def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, co
     run_an_epoch(site, corpus, "c")
     again = site.start("c", "--launch-timeout", "60s", NNODES=3, NODE_RANK=2)
     assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
+
+
+def test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch(site, corpus):
+    *others, moved = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    moved.cut_power()
+    port = site.port
+    site.new_port()
+    for _ in range(2):
+        run_an_epoch(site, corpus, "ec")
+    site.port = port
+    os.kill(others[0].nodes()["master"], signal.SIGKILL)
+    successor = site.start("d", NNODES=3, NODE_RANK=2)
+    successor.await_line("waiting for the machine of w2 to come back from a later launch")
+    assert "keep-command" not in successor.nodes()
+    successor.cut_power()
+    assert train([*others, site.start("c", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
+
+
+def test_no_machine_takes_the_place_of_one_that_has_moved_though_the_master_has_lost_its_record(site, corpus):
+    head, _, moved = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    moved.cut_power()
+    port = site.port
+    site.new_port()
+    train(site.launch("ec"), 1, corpus)
+    site.port = port
+    master = head.nodes()["master"]
+    os.kill(master, signal.SIGSTOP)
+    shutil.rmtree(head.dir / "run-0/master")
+    os.kill(master, signal.SIGKILL)
+    successor = site.start("d", "--launch-timeout", "20s", NNODES=3, NODE_RANK=2)
+    wait_until(lambda: successor.process.poll() or "keep-command" in successor.nodes(), "it begins or ends")
+    assert successor.process.poll() == 2
+
+
+@pytest.mark.parametrize("trial", ["has ended", "runs"])
+def test_a_machine_that_is_tried_alone_gives_way_to_its_replacement(site, corpus, trial):
+    *others, pulled = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    pulled.cut_power()
+    run_an_epoch(site, corpus, "c")
+    if trial == "runs":
+        train(again := site.launch("c"), 1, corpus)
+    assert train([*others, site.start("d", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
+    if trial == "runs":
+        assert_refused_by_all(again, "goes on with another")
+    else:
+        again = site.launch("c", "--launch-timeout", "10s", command=["true"])
+        assert_refused_by_all(again, "an earlier launch of this job to end")
 
 
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])

@@ -19,14 +19,14 @@ use reshuffle_wire::{access::Role, control::LaunchId};
 use super::{
     Launch,
     keeper::Signals,
-    masters::{self, Reply},
+    masters::{self, News, Reply},
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::{LastLaunch, Outlook},
 };
 
 /// A master that is merely being started again listens within this.
 const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
-const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
+const CALL_AGAIN_EVERY: Duration = Duration::from_secs(5);
 
 /// What this machine has found out about its last launch.
 #[derive(Default)]
@@ -36,6 +36,10 @@ pub struct Earlier {
     /// The masters that have taken a call, and have not been found gone since.
     living: BTreeSet<SocketAddr>,
     masters_gone_since: Option<Instant>,
+    worker_heard_since: Option<Instant>,
+    /// The masters have heard a worker of this machine's name for longer than a dead one passes for live. That it is
+    /// missed later may only mean that it restarts.
+    has_successor: bool,
 }
 
 impl Earlier {
@@ -51,8 +55,14 @@ impl Earlier {
             return Ok(None);
         }
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
-        let replies = self.call_masters(last, &launch.security);
+        let may_move = !last.evicts && !self.has_successor;
+        let replies =
+            self.call_masters(last, &launch.security, if may_move { News::HasMoved } else { News::None });
         let reports: Vec<_> = replies.iter().filter_map(Reply::report).collect();
+        if reports.iter().any(|report| !report.is_worker_silent) {
+            self.has_successor |=
+                self.worker_heard_since.get_or_insert_with(Instant::now).elapsed() > GONE_AFTER;
+        }
         let may_replace = args.replace && args.security.has(Role::Operator)?;
         let operator = may_replace.then(|| args.security.load(&[Role::Operator])).transpose()?;
         let awaited = format!("an earlier launch of this job to end, at {masters}");
@@ -67,14 +77,21 @@ impl Earlier {
         let is_silent =
             !self.living.is_empty() || self.outlook == Outlook::MayGoOn && !replies.iter().all(is_gone);
 
+        let shares_etcd = last.has_etcd && args.has_etcd() && last.etcd_job == args.etcd_job;
+        let is_locked = replies.iter().any(|reply| matches!(reply, Reply::Locked));
+        let leads = || {
+            args.etcd_of(last.job.id)
+                .is_ok_and(|it| it.at_any_member(Etcd::leading_launch) == Ok(Some(last.id)))
+        };
+
         let objection = match operator {
             Some(operator) if !reports.is_empty() => {
                 last.ask_to_end(&operator);
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let cannot_evict = !last.evicts || self.outlook == Outlook::Headless;
-                let needs_this_machine = cannot_evict && reports.iter().all(|report| report.misses_worker);
+                let cannot_go_on = may_move || self.outlook == Outlook::Headless;
+                let needs_this_machine = cannot_go_on && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
                         "{awaited}; stop it there, or give --replace, which needs the operator's credentials on \
@@ -82,7 +99,10 @@ impl Earlier {
                     )
                 })
             }
-            _ if !may_go_on || last.has_etcd && args.has_etcd() => None,
+            _ if shares_etcd && is_locked && !args.replace && leads() => {
+                Some(format!("{awaited}, which has other credentials; stop it there, or give --replace"))
+            }
+            _ if !may_go_on || shares_etcd => None,
             operator if args.replace => {
                 if let Some(operator) = operator {
                     Signals::kept_from_threads(|| end_once_in_reach(last.clone(), operator));
@@ -99,6 +119,13 @@ impl Earlier {
             }
         };
         self.is_out_of_the_way = objection.is_none();
+        if self.is_out_of_the_way && may_move && !last.was_head && !replies.is_empty() {
+            if launch.place.machines.max == 1 && !replies.iter().all(is_gone) {
+                _ = launch.lender.set(last.clone());
+            } else if reports.is_empty() {
+                Signals::kept_from_threads(|| say_moved_once_in_reach(last.clone(), launch.security.clone()));
+            }
+        }
         Ok(objection)
     }
 
@@ -110,20 +137,22 @@ impl Earlier {
         } else if !last.may_go_on || matches!(self.outlook, Outlook::Settled | Outlook::Headless) {
             return true;
         } else {
-            self.call_masters(last, &launch.security).iter().all(|reply| matches!(reply, Reply::Gone))
+            self.call_masters(last, &launch.security, News::None)
+                .iter()
+                .all(|reply| matches!(reply, Reply::Gone))
         };
         let since = self.masters_gone_since.unwrap_or_else(Instant::now);
         self.masters_gone_since = (are_masters_gone && !has_leader).then_some(since);
         self.masters_gone_since.is_some_and(|since| since.elapsed() >= GONE_AFTER)
     }
 
-    fn call_masters(&mut self, last: &LastLaunch, security: &Security) -> Vec<Reply> {
-        let replies = last.call_masters(security, false);
+    fn call_masters(&mut self, last: &LastLaunch, security: &Security, news: News) -> Vec<Reply> {
+        let replies = last.call_masters(security, news);
         for (master, reply) in last.masters.iter().zip(&replies) {
             match reply {
                 Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
                 Reply::Gone => _ = self.living.remove(master),
-                Reply::Unknown => {}
+                Reply::Locked | Reply::Unknown => {}
             }
         }
         replies
@@ -152,7 +181,9 @@ impl Stranger {
         if !leads {
             let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
             let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
-            if !masters::call(&masters, (job, id), "", false, &launch.security).iter().any(Reply::shows_life)
+            if !masters::call(&masters, (job, id), "", News::None, &launch.security)
+                .iter()
+                .any(Reply::shows_life)
             {
                 self.quiet_since = Some(since);
             }
@@ -165,10 +196,25 @@ impl Stranger {
     }
 }
 
+/// The earlier launch could go on if its head gave this machine's place to another.
+fn say_moved_once_in_reach(last: LastLaunch, security: Security) {
+    thread::spawn(move || {
+        let mut seen_at = Instant::now();
+        while seen_at.elapsed() < GONE_AFTER {
+            thread::sleep(last.pause(CALL_AGAIN_EVERY));
+            match last.call_masters(&security, News::HasMoved)[..] {
+                [Reply::Gone] => {}
+                [Reply::Mute | Reply::Unknown] => seen_at = Instant::now(),
+                _ => return,
+            }
+        }
+    });
+}
+
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
     thread::spawn(move || {
         loop {
-            thread::sleep(last.pause(ASK_TO_END_EVERY));
+            thread::sleep(last.pause(CALL_AGAIN_EVERY));
             last.ask_to_end(&operator);
         }
     });

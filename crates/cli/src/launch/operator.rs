@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
-    masters::ASK_WITHIN,
+    masters::{ASK_WITHIN, News},
     place::MachineCount,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
@@ -81,7 +81,8 @@ impl Lookout {
                 has_told_of_end = now.has_ended;
                 let look = Look {
                     has_told_of_end,
-                    reports: record.ask_masters(&security, now.has_ended),
+                    reports: record
+                        .ask_masters(&security, if now.has_ended { News::HasEnded } else { News::None }),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
                 if send.send(look).is_err() {
@@ -138,7 +139,7 @@ impl Operator {
         if add.is_empty() {
             return Some(status);
         }
-        let request = ToMaster::ChangeMembers { add: add.clone(), remove: Vec::new(), force: false };
+        let request = ToMaster::TakeIn { names: add.clone() };
         let changed = self.launch.ask_leader(&self.security, &request);
         if changed.is_some() {
             let joined = roll.joined.iter().filter(|(_, name)| add.contains(name));
