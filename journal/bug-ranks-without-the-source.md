@@ -8,8 +8,9 @@ Once [`len` went by the source too](bug-a-last-step-never-came.md), only the hea
 **Cause.** [The source decides](bug-a-resume-cost-an-epoch.md) which it is, and Ray sends a function to other machines without its file.
 
 **Fix.** When ranks exchange their workers' names, each also names the callers' files that it lacks. Those that have such a file then send it. If none has, all judge alike too.
+The driver's machine often has no Train worker, so `reshuffle.ray.TorchConfig` also sends its script to each.
 Bytecode would need no exchange, but it differs with each version of Python, and three judgements now rest on the source.
 
 **Cost.** The callers' files are read when a dataset learns its ranks, and there is one more collective call if any is missing. A dataset that is given `local=` asks no group, and so shares nothing.
 
-**Test.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` in `test_epoch_loader.py`.
+**Tests.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` in `test_epoch_loader.py`, and `test_train_workers_get_the_source_of_the_drivers_script` in `test_ray.py`.

@@ -24,8 +24,19 @@ def share_files(files: set[str], group: "dist.ProcessGroup | None") -> None:
     """Gives each rank those that any has, since all must judge the program alike. A collective call."""
     by_rank: list[Any] = [None] * dist.get_world_size(group)
     dist.all_gather_object(by_rank, {it: linecache.getlines(it) for it in files}, group)
-    for file in files:
-        if not linecache.getlines(file) and (lines := max((it[file] for it in by_rank), key=len)):
+    use_files({file: max((it[file] for it in by_rank), key=len) for file in files})
+
+
+def main_files() -> dict[str, list[str]]:
+    """The source of the script that is calling."""
+    files = {it.f_code.co_filename for it in callers() if it.f_globals.get("__name__") == "__main__"}
+    return {it: linecache.getlines(it) for it in files}
+
+
+def use_files(files: dict[str, list[str]]) -> None:
+    """In place of any that are not here."""
+    for file, lines in files.items():
+        if lines and not linecache.getlines(file):
             linecache.cache[file] = sum(map(len, lines)), None, lines, file
 
 
