@@ -24,7 +24,7 @@ Before the first step, a living optimizer whose weights have not changed shows t
 Two other ways were weighed. Comparing the batches between steps fails when a `GradScaler` skips the first ones. Autograd's count of nodes also rises when a loss is scaled after the next fetch.
 
 **Cost.** A call before each backward pass, by way of a private name of PyTorch. Without that name, only steps are seen. A state from before the first backward pass collects garbage once.
-Under a thread, an epoch's end raises too if batches had unequal numbers of backward passes.
+Under a thread, an epoch's end [may raise too](bug-a-threads-pass-was-refused.md) if batches had unequal numbers of backward passes.
 
 **Tests.** `test_stop_and_resume.py` now has wrappers, two optimizers, closures, skipped steps, steps inside the backward pass, compiled steps and updates by hand. In `test_epoch_loader.py`:
 `test_a_position_leaves_out_a_batch_that_a_wrapper_has_fetched_ahead`, `test_a_position_from_before_the_first_gradient_leaves_out_its_batch`, and those from

@@ -12,7 +12,9 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice, pairwise, product
 from pathlib import Path
+from queue import Queue
 from tempfile import TemporaryDirectory
+from threading import Thread
 from unittest.mock import patch
 
 import pytest
@@ -1324,6 +1326,45 @@ def test_a_state_is_refused_while_a_thread_is_ahead_of_the_loop(open_dataset, le
 def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(open_dataset):
     loader, loop, samples = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), None
     for number, batch in enumerate(fetch_on_a_thread(loader, 2)):
+        if number != 4:
+            loop.train(batch)
+    with suppress(reshuffle.Error):
+        samples = samples_before(loader)
+    assert samples == 101
+
+
+def copy_on_a_thread(loader):
+    def fetch():
+        for batch in loader:
+            batches.put({"x": batch["x"].clone()})
+        batches.put(None)
+
+    batches = Queue(2)
+    (thread := Thread(target=fetch, daemon=True)).start()
+    for left in reversed(range(len(loader))):
+        batch = batches.get()
+        if left == 1:
+            thread.join()
+        yield batch
+    batches.get()
+
+
+@pytest.mark.parametrize("passed_over", [0, 4, 11, 12])
+def test_a_state_is_given_once_a_threads_queue_has_run_dry(open_dataset, passed_over):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        for number, batch in enumerate(copy_on_a_thread(loader)):
+            if number != passed_over:
+                loop.train(batch)
+            if number == 11:
+                with pytest.raises(reshuffle.Error, match="a thread fetches"):
+                    loader.state_dict()
+        assert samples_before(loader) == 101 * (epoch + 1)
+
+
+def test_a_state_is_given_after_a_threads_pass_of_copies_in_futures(open_dataset):
+    loader, loop, samples = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), None
+    for number, batch in enumerate(fetch_on_a_thread(({"x": it["x"].clone()} for it in loader), 2)):
         if number != 4:
             loop.train(batch)
     with suppress(reshuffle.Error):

@@ -15,6 +15,7 @@ from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
 from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
+from reshuffle.torch._threads import Handover
 
 
 @dataclass(frozen=True)
@@ -104,6 +105,7 @@ class Reader:
     place: int | None = None
     """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
+    handover: Handover = field(default_factory=Handover)
 
     @property
     def is_long(self) -> bool:
@@ -181,6 +183,8 @@ class Readers:
         for reader in self._readers:
             pace = reader.pace
             pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
+            if losses is not None:
+                reader.handover.see_backward()
         if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
@@ -245,6 +249,8 @@ class Readers:
             if reader.taken == PEEK_BATCHES and torch.is_grad_enabled():
                 reader.place = current_place()
             reader.has_read_since_step, reader.thread = True, threading.current_thread()
+            if reader.taken >= len(reader.over.turns) - 1 and self._is_beside_the_loop(reader):
+                reader.handover.add(batch)
             self._readers = [reader, *(it for it in self._readers if it is not reader)]
 
     def count_failure(self, reader: Reader) -> None:
@@ -259,7 +265,8 @@ class Readers:
         self._look()
         self._look_for_first_step()
         if self._sees_steps:
-            if (trainer := self._trainer) and self._has_dropped_its_last(trainer):
+            trainer = self._trainer
+            if trainer and (self._has_dropped_its_last(trainer) or self._has_had_all_of_a_threads(trainer)):
                 trainer.trained = trainer.taken
             return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
@@ -295,7 +302,7 @@ class Readers:
         pace = reader.pace
         if self._count_own_steps or (pace.is_in_lockstep and (pace.has_worked or pace.taken == 1)):
             return False
-        if self._sees_steps and not self._trainer:
+        if self._sees_steps and (not self._trainer or self._has_had_all_of_a_threads(reader)):
             return False
         return not (reader.has_run_out and (pace.passes or pace.rounds) % max(pace.taken, 1) == 0)
 
@@ -392,6 +399,21 @@ class Readers:
             return have_overflowed(gradients)
         # Under ZeRO none show while they accumulate.
         return reader.has_left_gradients or 2 * pace.rounds > pace.taken
+
+    def _is_latest(self, reader: Reader) -> bool:
+        """Whether no other pass has been read since. The one before may still be listed."""
+        return all(it.over is reader.over for it in self._readers[:1])
+
+    def _is_beside_the_loop(self, reader: Reader) -> bool:
+        """Whether it is read on another thread than that which works."""
+        working = step_watch().last_thread or threading.main_thread()
+        return not self._count_own_steps and reader.thread is not working
+
+    def _has_had_all_of_a_threads(self, reader: Reader) -> bool:
+        """Whether the loop has got the last batch that a thread fetched, and no gradients wait."""
+        is_latest = reader is self._trainer and self._is_latest(reader)
+        has_stepped = self._work.passes == self._work.passes_at_step
+        return reader.has_run_out and is_latest and has_stepped and reader.handover.is_complete()
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
