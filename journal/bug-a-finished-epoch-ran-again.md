@@ -13,6 +13,8 @@ Its scheduler was then an epoch ahead for good, and a mean over the pass divided
 - Their gradients are not finite.
 - Their gradients are gone. Under ZeRO none ever show, so they must have shown as the pass ended, or the loop must step on most batches.
 
+At first this held only in a process's first epoch, since the pass before was taken for a later one. Found by reading the code.
+
 **Cost.** If gradients are left at an epoch's end, they are read. Batches whose step a scaler skipped there are not tried again by a resume, just as an unbroken run would not.
 
 **Tests.** `test_an_epoch_is_over_if_its_last_batches_wait_for_no_step` and `test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one` in `test_loops.py`.

@@ -872,8 +872,9 @@ def first_epoch_of_a_resume(dataset, *epochs):
         drops_its_last_gradients,
     ],
 )
-def test_an_epoch_is_over_if_its_last_batches_wait_for_no_step(dataset, epoch):
-    assert first_epoch_of_a_resume(dataset, epoch) == 1
+@pytest.mark.parametrize("epochs", [1, 2])
+def test_an_epoch_is_over_if_its_last_batches_wait_for_no_step(dataset, epoch, epochs):
+    assert first_epoch_of_a_resume(dataset, *[epoch] * epochs) == epochs
 
 
 @pytest.mark.parametrize(

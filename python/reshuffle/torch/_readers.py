@@ -388,7 +388,7 @@ class Readers:
 
     def _has_dropped_its_last(self, reader: Reader) -> bool:
         """Whether a pass has just ended with batches that had no step, and that wait for none."""
-        pace, is_latest = reader.pace, all(it.over is reader.over for it in self._readers)
+        pace, is_latest = reader.pace, self._is_latest(reader)
         if not (reader.has_run_out and reader.trained < reader.taken and is_latest and pace.passes):
             return False
         if self._work.passes == self._work.passes_at_step:
