@@ -12,14 +12,16 @@ Its scheduler was then an epoch ahead for good, and a mean over the pass divided
 - They had no backward pass, in a loop that neither holds nor gathers batches.
 - Their gradients are not finite.
 - Their gradients are gone. Under ZeRO none ever show, so they must have shown as the pass ended, or the loop must step on most batches.
+- The loop has dropped such gradients before the next backward pass, whenever an earlier epoch left any. The state notes this habit for a resume.
 
 At first this held only in a process's first epoch, since the pass before was taken for a later one. Found by reading the code.
 
 **Cost.** If gradients are left at an epoch's end, they are read. Batches whose step a scaler skipped there are not tried again by a resume, just as an unbroken run would not.
+A loop with that habit which does step on the last epoch's gradients, after its checkpoint, misses them if it resumes from there, as in 0.1.0.
 
-**Tests.** `test_an_epoch_is_over_if_its_last_batches_wait_for_no_step` and `test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one` in `test_loops.py`.
+**Tests.** `test_an_epoch_is_over_if_its_last_batches_wait_for_no_step` and those that follow it in `test_loops.py`.
 
 ## Still open
 
-A loop that drops its last gradients only as the next epoch begins. At its first checkpoint it has made the calls of one that carries them on, whose batches would be missed. To learn the habit for later epochs is left to try.
+The end of a job's first epoch, in a loop that drops its last gradients only as the next begins. It has made the calls of one that clears them once before the loop and carries them on, whose batches would be missed.
 Behind a prefetcher, a last batch that was passed over looks like one that is still held.

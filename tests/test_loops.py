@@ -884,8 +884,58 @@ def test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one(dataset, e
     assert first_epoch_of_a_resume(dataset, epoch) == 0
 
 
-def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset):
-    assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients) == 2
+def carries_gradients_on(loop):
+    for number, batch in enumerate(loop.loader):
+        accumulating(loop, batch, number)
+
+
+def zeroes_them_after_a_fetch(loop):
+    for number, batch in enumerate(loop.loader):
+        if not number:
+            loop.optimizer.zero_grad(set_to_none=False)
+        accumulating(loop, batch, number)
+
+
+def carries_on_gradients_of_zero(loop):
+    loop.loss = lambda batch: 0 * Loop.loss(loop, batch)
+    carries_gradients_on(loop)
+
+
+def steps_on_them_first(loop):
+    loop.step()
+    carries_gradients_on(loop)
+
+
+@pytest.mark.parametrize("epoch", [leaves_gradients, zeroes_them_after_a_fetch])
+def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset, epoch):
+    assert first_epoch_of_a_resume(dataset, epoch, epoch) == 2
+
+
+@pytest.mark.parametrize("epoch", [carries_gradients_on, carries_on_gradients_of_zero, steps_on_them_first])
+def test_an_epoch_is_not_over_if_the_gradients_of_an_earlier_one_were_used(dataset, epoch):
+    assert first_epoch_of_a_resume(dataset, epoch, epoch) == 1
+    assert first_epoch_of_a_resume(dataset, epoch, epoch, leaves_gradients) == 2
+
+
+def test_a_resume_knows_that_the_loop_drops_an_epochs_last_gradients(dataset):
+    def resumes(loop):
+        state, loop.loader = loop.loader.state_dict(), EpochLoader(DataLoader(dataset, BATCH))
+        loop.loader.load_state_dict(state)
+        leaves_gradients(loop)
+
+    assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients, resumes) == 3
+
+
+def test_dropped_gradients_do_not_hold_a_state_back_until_the_next_epochs_first_step(dataset):
+    def begins(loop):
+        loop.optimizer.zero_grad()
+        loop.loss(next(iter(loop.loader))).backward()
+
+    assert first_epoch_of_a_resume(dataset, leaves_gradients, begins) == 1
+
+
+def test_a_jobs_first_epoch_is_over_if_the_next_will_begin_by_dropping_its_gradients(dataset):
+    assert first_epoch_of_a_resume(dataset, leaves_gradients) == 1
 
 
 def by_its_index(loader, train):

@@ -200,7 +200,7 @@ class FirstStep:
     def _gradients(self) -> set[tuple[int, int]]:
         """Which there are, and how often each has been written to."""
         gradients = (getattr(it, "grad", None) for it in self._parameters())
-        return {(id(it), it._version) for it in gradients if it is not None}
+        return _versions([it for it in gradients if it is not None])
 
 
 class UpdatesByHand:
@@ -320,6 +320,29 @@ def last_gradients() -> list[Any] | None:
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
     return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
+
+
+class LeftGradients:
+    """Those that wait for a step as a pass ends."""
+
+    @uncompiled
+    def __init__(self) -> None:
+        gradients = last_gradients() or []
+        self._versions = set() if have_overflowed(gradients) else _versions(gradients)
+        self._steps = count_steps()
+
+    @uncompiled
+    def were_dropped(self) -> bool | None:
+        """Ask before the next backward pass. None if that does not show."""
+        if not self._versions or _is_recorded() or (gradients := last_gradients()) is None:
+            return None
+        if count_steps() != self._steps or self._versions & _versions(gradients):
+            return False
+        return all(_is_plain(it) and not it.any() for it in gradients)
+
+
+def _versions(gradients: list[Any]) -> set[tuple[int, int]]:
+    return {(id(it), it._version) for it in gradients}
 
 
 def last_optimizer() -> object:
