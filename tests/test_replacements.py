@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, assert_whole, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
 from test_two_masters import (
     describe_second_master,
@@ -384,8 +384,23 @@ def test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_g
     cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
-    time.sleep(5)
+    wait_until(
+        lambda: cluster.exit_status("m0") or "put its corpus back" in cluster.log.read_text(),
+        "m0 exits or waits",
+    )
     assert cluster.exit_status("m0") is None
+    (tmp_path / "corpus/stray").unlink()
+    assert_whole(cluster.epoch(7), corpus)
+
+
+def test_a_master_refuses_an_exclude_that_matches_nothing_once_no_node_of_a_job_has_called(corpus, tmp_path):
+    place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
+    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm"]
+    done = subprocess.run(
+        ["reshuffle", "master", *place, *job], capture_output=True, text=True, timeout=PATIENCE_S
+    )
+    assert done.returncode == 2
+    assert "matches nothing" in done.stderr.splitlines()[-1]
 
 
 def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):
@@ -397,3 +412,89 @@ def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):
     restart(cluster, "m0", wiped=True)
     cluster.restart("w1")
     assert all(slices_within(cluster, 1, cluster.workers, 8))
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+@pytest.mark.parametrize("seed", [0, 1])
+def test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_another_is_silent(
+    up, corpus, tmp_path, etcd_flags, seed
+):
+    """With another seed it is no guess, but a new job whose standby is not running."""
+    cluster = up(3, "--seed", 0, *etcd_flags)
+    argv = cluster.nodes["m0"]["argv"]
+    del argv[argv.index("--etcd-job") : argv.index("--etcd-job") + 2]
+    restart(cluster, "m0")
+    cluster.epoch(0)
+    addresses = describe_second_master(cluster), flag(cluster, "m0", "--listen")
+    cluster.kill("m0")
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
+    set_flag(cluster, "m1", "--seed", seed)
+    list_masters(cluster, *addresses, wiped=cluster.workers)
+    cluster.restart("m1")
+
+    def outcome():
+        status = status_of(cluster, "m1")
+        waits = status and "does not answer" in (status["next"]["blocked"] or "")
+        return "leads" if status.get("leads") else waits and "waits"
+
+    if seed:
+        wait_until(lambda: outcome() == "leads", "the new job begins")
+    else:
+        assert wait_until(outcome, "m1 leads or waits") == "waits"
+
+
+def index_again_after_a_file_was_added(cluster, corpus, tmp_path, *names):
+    """On the machines of these nodes, which have had the job's manifest in their cache."""
+    manifest = index(tmp_path)
+    for name in names:
+        set_flag(cluster, name, "--manifest", manifest)
+    add_a_file(corpus, tmp_path / "corpus")
+    index(tmp_path)
+
+
+@pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
+def test_a_job_goes_on_though_its_corpus_has_grown_and_was_indexed_again(up, corpus, tmp_path, name, wiped):
+    """With no etcd, a standby is as blank as a wiped master."""
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, name)
+    restart(cluster, name, wiped)
+    assert_whole(cluster.epoch(7), corpus)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_blank_standby_joins_a_job_in_etcd_though_its_corpus_was_indexed_again(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *etcd_flags)
+    cluster.epoch(0)
+    address = describe_second_master(cluster)
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, "m1")
+    cluster.restart("m1")
+    record = Path(flag(cluster, "m1", "--dir")) / "job.json"
+    wait_until(
+        lambda: cluster.exit_status("m1") or (record.exists() and b'"serial":1' in record.read_bytes()),
+        "m1 exits or has copied the record",
+    )
+    assert cluster.exit_status("m1") is None
+    cluster.kill("m0")
+    list_masters(cluster, address)
+    assert_whole(cluster.epoch(1), corpus)
+
+
+def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_indexed_again(
+    up, corpus, tmp_path
+):
+    cluster = up(3)
+    cluster.epoch(0)
+    for name in ("m0", *cluster.workers):
+        cluster.kill(name)
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    index_again_after_a_file_was_added(cluster, corpus, tmp_path, "m0")
+    for name in ("m0", *cluster.workers):
+        cluster.restart(name)
+    wait_until(lambda: "w0 belongs to another job" in cluster.log.read_text(), "w0 is turned away")
+    with pytest.raises(TimeoutError):
+        cluster.connect("w0").epoch(1, 3)
+    assert status_of(cluster, "m0")["epoch"] is None

@@ -48,12 +48,15 @@ impl Master {
                 }
             }
             ToMaster::AskStatus => self.send_status(now, link, out),
-            ToMaster::AskStanding { voided, follows } => {
+            ToMaster::AskStanding { voided, follows, worker } => {
                 // Also of another job, since this master may have only guessed at its own.
                 if follows.is_some_and(|(_, term)| term > self.record.term) {
                     self.note_another_master(out);
                 }
-                let standing = self.answer_the_roll(now, voided, out);
+                let mut standing = self.answer_the_roll(now, voided, out);
+                standing.does_without_the_asker = worker.is_some_and(|name| {
+                    !self.record.state.roster.members.contains(&name) || self.hears(now, &name)
+                });
                 self.answer_and_close(now, link, Order::Standing(standing), out)
             }
             ToMaster::AskLaunch { launch, worker, has_ended } => {
@@ -92,7 +95,7 @@ impl Master {
             return Some(Order::Refused(error.to_string()));
         }
         if let RoleInfo::Worker { remembered, seal, .. } = role {
-            self.note_job_of(name, remembered.as_ref().filter(|_| *term_seen > 0), *seal);
+            self.note_job_of(name, remembered.as_ref().filter(|_| *term_seen > 0), *seal, voter.is_caught_up);
         }
         let spec = &self.record.state.spec;
         match role {
@@ -149,6 +152,7 @@ impl Master {
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;
+                self.record.note_masters(&voter.masters);
                 self.merge_votes(voter);
                 let applicant =
                     Applicant { name, incarnation, folder_secret, disk, knows_the_job, votes, heard_at: now };
