@@ -171,9 +171,6 @@ pub struct WorkerReport {
     pub roll_call: Option<Box<RollCall>>,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
-    /// The epoch that some rank has asked for, while the worker knows of no release.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub awaited_epoch: Option<Epoch>,
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resuming: Option<CheckpointId>,
@@ -353,7 +350,13 @@ pub enum Order {
     /// To a worker that is about to be turned away: another process has its name.
     NameIsTaken,
     /// To a sender: as `Refused`, since its manifest has not this digest.
-    OtherCorpus { corpus: [u8; 32], line: String },
+    OtherCorpus {
+        corpus: [u8; 32],
+        line: String,
+        /// Where the job's corpus lies, once an epoch of it has been released.
+        #[serde(default)]
+        location: Option<String>,
+    },
 }
 
 /// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that

@@ -10,10 +10,11 @@ from typing import Any
 
 import torch
 
+from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, step_watch
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,8 @@ class Reader:
     over: Pass
     consumer: Consumer
     pace: Pace
+    extent: Extent
+    """Known only of a pass that is no longer than a peek."""
     before: "Reader | None" = None
     """The last epoch's, if a wrapper went on from it while it held batches. They share a pace."""
     offset: int = 0
@@ -96,6 +99,8 @@ class Reader:
     is_open: bool = True
     has_run_out: bool = False
     has_worked_since_end: bool = False
+    has_left_gradients: bool = False
+    """Whether the optimizer showed any as it ran out."""
     place: int | None = None
     """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
@@ -104,6 +109,11 @@ class Reader:
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
         return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
+
+    @property
+    def has_read_on(self) -> bool:
+        """Whether it has read more than a warm-up does, or has worked in a loop that would have."""
+        return self.taken > PEEK_BATCHES or (self.extent is Extent.WHOLE and self.pace.has_worked)
 
     @property
     def _is_worked_through(self) -> bool:
@@ -165,13 +175,12 @@ class Readers:
         self._readers: list[Reader] = []  # the one that read last comes first
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
+        self._has_read_on = False  # further than a peek or a warm-up does, since `clear`
 
     def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
             pace = reader.pace
-            pace.held.see_work(
-                is_open=reader.is_open, is_step=losses is None, passes=pace.passes, steps=pace.rounds
-            )
+            pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
         if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
@@ -182,17 +191,22 @@ class Readers:
 
     def clear(self) -> None:
         self._look()
-        self._readers, self._trainer = [], None
+        self._readers, self._trainer, self._has_read_on = [], None, False
 
-    def forget_peeks(self) -> None:
-        """Before the loop starts, a few batches with no step were a peek or a warm-up, also the last."""
+    def forget_peeks(self) -> bool:
+        """Before the loop starts, a few batches with no step were a peek or a warm-up, also the last.
+
+        Returns whether nothing else has been read, of any pass.
+        """
         self._look()
-        if self._sees_steps and not self._trainer:
-            done = [it for it in self._readers if it.has_left_its_loop or it.pace.passes >= it.taken]
-            self._readers = [it for it in self._readers if it not in done or it.taken > PEEK_BATCHES]
+        if not self._sees_steps or self._trainer:
+            return False
+        done = [it for it in self._readers if it.has_left_its_loop or it.pace.passes >= it.taken]
+        self._readers = [it for it in self._readers if it not in done or it.has_read_on]
+        return not (self._has_read_on or any(it.is_open or it.may_hold_batches for it in self._readers))
 
     @contextmanager
-    def open(self, over: Pass) -> Iterator[Reader]:
+    def open(self, over: Pass, extent: Extent) -> Iterator[Reader]:
         self._look()
         self._look_for_first_step()
         if not self._count_own_steps:
@@ -200,7 +214,7 @@ class Readers:
                 step_watch().observers.add(self)
         if not (self._has_stepped or self._count_own_steps or self._first_step_is_watched(over)):
             self._first_step = FirstStep()
-        reader = Reader(over, current_consumer(), Pace(self._usual_pace()))
+        reader = Reader(over, current_consumer(), Pace(self._usual_pace()), extent)
         if self._readers and _goes_on(last := self._readers[0], reader):
             reader.pace, reader.before, reader.offset = last.pace, last, last.pace.taken
             last.in_use()[0].before = None
@@ -212,8 +226,10 @@ class Readers:
         finally:
             self._look()
             reader.is_open = False
+            self._has_read_on |= reader in self._readers and reader.has_read_on
             if reader.has_run_out:
                 reader.consumer = current_consumer()
+                reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -243,7 +259,8 @@ class Readers:
         self._look()
         self._look_for_first_step()
         if self._sees_steps:
-            trainer = self._trainer
+            if (trainer := self._trainer) and self._has_dropped_its_last(trainer):
+                trainer.trained = trainer.taken
             return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
         if reader is None or self._awaits_work(reader):
@@ -303,7 +320,8 @@ class Readers:
 
     def has_finished(self, over: Pass, consumer: Consumer | None = None) -> bool:
         """`consumer` is the code that is about to begin another pass, if any is."""
-        readers = [it for it in self._of(over) if it.consumer == consumer or not self._is_peek_at_all(it)]
+        going_on = [it for it in self._of(over) if it.consumer == consumer and it.extent is not Extent.PEEK]
+        readers = [it for it in self._of(over) if it in going_on or not self._is_peek_at_all(it)]
         if any(it.trained and it.taken == len(over.turns) for it in readers):
             return True
         is_finished = False
@@ -340,7 +358,12 @@ class Readers:
         return reader.is_open or reader.is_long or (not self._sees_steps and reader.taken > 1)
 
     def _is_peek_at_all(self, reader: Reader) -> bool:
-        """Whether a call such as `list` has taken the few batches of a pass, and no work has followed."""
+        """Whether a call such as `list` has taken the few batches of a pass, and no work has followed.
+
+        Or a `for` statement that is written for no more, and no step has.
+        """
+        if reader.extent is Extent.PEEK and self._sees_steps and not (reader.is_open or reader.trained):
+            return True
         consumer = reader.consumer
         is_idle = self._sees_steps and not reader.pace.has_worked and not self._count_own_steps
         is_call = not (consumer.is_for_statement or consumer.is_generator)
@@ -355,6 +378,20 @@ class Readers:
         last = self._last_stepped_on
         is_again = last is not None and last.has_run_out and last.over.epoch == reader.over.epoch
         return is_again or not torch.is_grad_enabled()
+
+    def _has_dropped_its_last(self, reader: Reader) -> bool:
+        """Whether a pass has just ended with batches that had no step, and that wait for none."""
+        pace, is_latest = reader.pace, all(it.over is reader.over for it in self._readers)
+        if not (reader.has_run_out and reader.trained < reader.taken and is_latest and pace.passes):
+            return False
+        if self._work.passes == self._work.passes_at_step:
+            return pace.works_on_each_batch
+        if (gradients := last_gradients()) is None or reader.may_hold_batches or pace.has_new_batches:
+            return False
+        if gradients:
+            return have_overflowed(gradients)
+        # Under ZeRO none show while they accumulate.
+        return reader.has_left_gradients or 2 * pace.rounds > pace.taken
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)

@@ -94,7 +94,7 @@ pub struct Votes {
     /// In which run and by which round, if it has.
     pub caught_up_in: Option<(RunId, RoundId)>,
     pub knows_other_masters: bool,
-    /// The run that its folder was of as it came, or that its trainers or an operator have since said to go on with.
+    /// The run that its folder was of as it came, or that an operator has since said to go on with.
     pub brought_run: Option<RunId>,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,
@@ -128,8 +128,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress and whether it has heard of another.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool)>);
+/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress, whether it has heard of another, and whether it is unproven.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool, bool)>);
 
 /// What a link has carried so far.
 #[derive(Default)]

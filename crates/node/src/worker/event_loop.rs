@@ -116,6 +116,8 @@ impl Worker {
                 self.welcome(now, *spec, out);
             }
             Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
+            // Each hello of ours would cut the holder of the name off from that relay.
+            Order::NameIsTaken => self.receiver.transport.set_relays(now, Vec::new(), out),
             Order::Direct(directive) => self.take_directive(now, *directive),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
@@ -131,9 +133,6 @@ impl Worker {
             Order::NextPage => self.needs.page_was_taken(),
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
-        }
-        if let Some(state) = &mut self.state {
-            state.may_be_misled = self.master.may_be_superseded();
         }
     }
 
@@ -374,6 +373,9 @@ impl Machine for Worker {
             let term = self.master.term();
             if let Some(order) = self.master.receive(now, link, &body, out) {
                 self.obey(now, order, out);
+            }
+            if let Some(state) = self.state.as_mut().filter(|_| self.master.is_welcomed()) {
+                state.may_be_misled = self.master.may_be_superseded();
             }
             if self.master.term() != term {
                 self.record.note_change();
