@@ -93,6 +93,9 @@ At 49, [all were caught](checking-the-promises-from-outside.md#all-49-after-the-
 Its trainers drop a slice as soon as the next is released, and so never read the old one. The judge now watches the lease file itself, and catches that in about one seed of 1,000. The thinnest catch is going on while
 another master is silent, one of 1,600. The fault run was not repeated.
 
+At `0fd1b92` all 57 still applied, and the simulation caught each. Going on while another master is silent took 3,200 seeds, of the 4,000 that are allowed; no other took over 400 of a kind.
+At `51a9e0c` the fault run caught each of its 14 with its first seed, in the parts that [the table](../docs/promises.md) names; its other parts were left out. With no bug, two whole fault runs passed, one of them with a standby.
+
 One planted bug was no bug. Replacing every coded step by plain broadcasts kept promise 5 in all of 600 seeds, because a ring's sample is
 still sent once for several owners. It was taken off the list.
 
