@@ -50,6 +50,7 @@ The last pair was right on the left before this fix, and wrong on the right. No 
 An error there would refuse the first of them. The fix stays, since a miss is worse than a repeat of three batches.
 
 Nor does the place of the `save` settle it. A loop that puts its first batch in a list and saves may be extracting, or gathering for its first step.
+Nor does a forward pass since the fetch: a loop that evaluates and saves before its first step has run one too.
 
 Another optimizer's step could be made to wait for any backward pass that reached only other weights. But a model that steps on each batch, beside a probe that accumulates on the same ones, makes the same calls, and the model would then repeat batches.
 

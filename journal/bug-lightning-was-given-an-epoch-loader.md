@@ -12,3 +12,8 @@ If the Trainer's count would end the epoch too soon, or the run an epoch short, 
 **Cost.** Such a resume now raises. `check_reads=False` lets it go on.
 
 **Test.** `test_lightning_may_be_given_an_epoch_loader` in `test_epoch_loader.py`.
+
+## Still open
+
+After `should_stop`, Lightning counts the epoch as done and loads no loader's state, so the rest is missed, as with any DataLoader.
+Its total of batches is then short, but so is that of a run whose batch size or `limit_train_batches` has changed, which must not be refused. No fix has been tried.

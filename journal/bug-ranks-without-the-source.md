@@ -14,3 +14,8 @@ Bytecode would need no exchange, but it differs with each version of Python, and
 **Cost.** The callers' files are read when a dataset learns its ranks, and there is one more collective call if any is missing. A dataset that is given `local=` asks no group, and so shares nothing.
 
 **Tests.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` in `test_epoch_loader.py`, and `test_train_workers_get_the_source_of_the_drivers_script` in `test_ray.py`.
+
+## Still open
+
+Ranks that are given `local=`. That argument promises to ignore the group, and one rank alone may make such a dataset, so an exchange could hang.
+To go by no source there would make the ranks agree, but every such loop would then [miss its last step](bug-a-last-step-never-came.md), also where all have the file. Neither has been tried.

@@ -311,6 +311,18 @@ def test_nor_may_a_loader_of_a_new_dataset_but_after_a_trial(open_dataset):
         train(None, step)
 
 
+def test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence(open_dataset):
+    dataset, step, epochs = open_dataset(), stepper(), []
+    with suppress(reshuffle.EpochRepeated):
+        for batch_size in (8, 16):
+            loader = EpochLoader(DataLoader(dataset, batch_size))
+            for _ in range(2):
+                for _ in loader:
+                    step()
+                epochs.append(dataset.part.epoch)
+    assert len(set(epochs)) == len(epochs)
+
+
 def test_a_peek_at_all_of_a_short_epoch_does_not_end_the_pass_around_it(open_dataset, order):
     loader, step, trained = EpochLoader(DataLoader(open_dataset(), 60)), stepper(), []
     for batch in loader:
@@ -969,14 +981,14 @@ def test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch(up, tmp_pa
 
 
 SENT_PROGRAM = """
-loader = after_batches_that_took_no_step(Dataset(socket, tail="pad", transform=lambda key, _: key))
+loader = after_batches_that_took_no_step(Dataset(socket, tail="pad", transform=lambda key, _: key, local=local))
 for epoch in range(loader.next_epoch, EPOCHS):
     lengths.append(loader.next_pass_length())
     break
 """
 
 
-def run_with_the_source_on_one_rank(folder, rank, socket):
+def run_with_the_source_on_one_rank(folder, is_placed_by_hand, rank, socket):
     """As under Ray, which sends a function to other machines without its file."""
     (own := folder / f"machine{rank}").mkdir()
     os.chdir(own)
@@ -984,13 +996,19 @@ def run_with_the_source_on_one_rank(folder, rank, socket):
         (own / "sent.py").write_text(SENT_PROGRAM)
     lengths = []
     names = {name: it for name, it in globals().items() if not name.startswith("__")}
+    names["local"] = (rank, 2) if is_placed_by_hand else None
     exec(compile(SENT_PROGRAM, "sent.py", "exec"), names | {"socket": socket, "lengths": lengths})
     (folder / f"{rank}.json").write_text(json.dumps(lengths))
 
 
 def test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source(up, tmp_path):
-    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path), [up(1).socket("w0")] * 2)
+    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path, False), [up(1).socket("w0")] * 2)
     assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
+
+
+def test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source(up, tmp_path):
+    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path, True), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
 
 
 def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):
@@ -1909,6 +1927,24 @@ def test_lightning_may_be_given_an_epoch_loader(open_dataset, order, tmp_path, p
                 fit(checkpoint)
         else:
             assert fit(checkpoint) == order[trained:], checkpoint.name
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short(
+    lightning_parts, open_dataset, order, tmp_path
+):
+    make_trainer, make_module, _ = lightning_parts
+
+    class Stopping(make_module):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = self.global_step == 3
+
+    trainer, module, resumed = make_trainer(), Stopping(), make_module()
+    trainer.fit(module, EpochLoader(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    with suppress(reshuffle.StateMismatch):
+        make_trainer().fit(resumed, EpochLoader(DataLoader(open_dataset(), 8)), ckpt_path=path)
+        assert module.model.trained_on + resumed.model.trained_on == order
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -4,6 +4,7 @@ A state is right if it lies behind every sample that has reached the weights, an
 """
 
 import copy
+import inspect
 import json
 import os
 from contextlib import nullcontext
@@ -1054,6 +1055,11 @@ def test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length(dataset, e
 
 def test_a_resumed_loop_may_count_down_from_the_loaders_length(dataset):
     expect_a_last_step(dataset, by_a_count_of_its_own)
+
+
+def test_a_resumed_loop_with_no_source_may_find_its_last_batch_by_the_loaders_length(dataset):
+    exec(compile(inspect.getsource(by_its_index), "nowhere.py", "exec"), names := {})
+    expect_a_last_step(dataset, names["by_its_index"])
 
 
 def test_a_length_that_serves_all_epochs_is_a_whole_ones(dataset):
