@@ -371,6 +371,7 @@ def with_accelerate(run):
 def with_lightning(run, by_hand=False):
     import lightning
 
+    from lightning_modules import Plain
     from reshuffle.lightning import DataModule
 
     logging.getLogger("lightning.pytorch").setLevel(logging.ERROR)
@@ -383,14 +384,7 @@ def with_lightning(run, by_hand=False):
     is_resumed, reads_length_early = path.exists(), chance.random() < 0.5
     run.stops_at(*hooks)
 
-    class Module(lightning.LightningModule):
-        def __init__(self):
-            super().__init__()
-            self.model = Model()
-
-        def training_step(self, batch):
-            return self.model(**batch)
-
+    class Module(Plain):
         def validation_step(self, batch):
             pass
 
@@ -458,7 +452,7 @@ def with_lightning(run, by_hand=False):
         callbacks=Events(),
         barebones=True,
     )
-    module = ByHand() if by_hand else Module()
+    module = (ByHand if by_hand else Module)(Model())
     with suppress(Stop):
         trainer.fit(module, datamodule=DataModule(run.loader()), ckpt_path=path if is_resumed else None)
     return module.model

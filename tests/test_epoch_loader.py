@@ -479,6 +479,7 @@ def test_a_trainers_hook_may_peek_on_one_rank_of_a_split_model(up, tmp_path):
 def pack_in_a_split_model(folder, can_be_pickled, batch_size, rank, socket):
     import lightning
 
+    from lightning_modules import Plain
     from reshuffle.lightning import DataModule
 
     rest = []
@@ -488,21 +489,10 @@ def pack_in_a_split_model(folder, can_be_pickled, batch_size, rank, socket):
         rest.extend(it["x"] for it in items)
         return {"x": torch.tensor([rest.pop(0) for _ in range(len(rest) // 3 * 3)])}
 
-    class Module(lightning.LightningModule):
-        def __init__(self):
-            super().__init__()
-            self.model = Model()
-
-        def training_step(self, batch):
-            return self.model(**batch)
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters())
-
     extra = None if can_be_pickled else memoryview(b"")
     dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
     with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
-        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
+        module, trainer = Plain(Model()), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
         trainer.fit(module, DataModule(DataLoader(dataset, batch_size, collate_fn=pack)))
     (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
 
@@ -527,22 +517,13 @@ def test_a_split_models_collate_fn_gets_each_sample_once_that_cannot_be_pickled(
 def mask_in_a_split_model(folder, wrap, rank, socket):
     import lightning
 
+    from lightning_modules import Plain
     from reshuffle.lightning import DataModule
 
-    class Module(lightning.LightningModule):
-        def __init__(self):
-            super().__init__()
-            self.model = Model()
-
-        def training_step(self, batch):
-            return self.model(**batch)
-
+    class Module(Plain):
         def on_train_epoch_start(self):
             if rank:
                 next(iter(self.trainer.train_dataloader))
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters())
 
     class Data(DataModule):
         def train_dataloader(self):
@@ -553,7 +534,7 @@ def mask_in_a_split_model(folder, wrap, rank, socket):
 
     generator, dataset = torch.Generator().manual_seed(rank), Dataset(socket, tail="pad")
     with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
-        module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
+        module, trainer = Module(Model()), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
         trainer.fit(module, Data(DataLoader(dataset, 40, collate_fn=mask)))
     (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
 
@@ -642,15 +623,13 @@ def lightning_parts(open_dataset):
     """Makers of a Trainer, of a module whose `model` records what it trains on, and of a data module."""
     import lightning
 
+    from lightning_modules import Plain
     from reshuffle.lightning import DataModule
 
-    class Module(lightning.LightningModule):
+    class Module(Plain):
         def __init__(self):
-            super().__init__()
-            self.model, self.lr = Model(), 0.01
-
-        def training_step(self, batch):
-            return self.model(**batch)
+            super().__init__(Model())
+            self.lr = 0.01
 
         def validation_step(self, batch):
             pass
@@ -981,7 +960,8 @@ def test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch(up, tmp_pa
 
 
 SENT_PROGRAM = """
-loader = after_batches_that_took_no_step(Dataset(socket, tail="pad", transform=lambda key, _: key, local=local))
+dataset = Dataset(socket, tail="pad", transform=lambda key, _: key, local=local)
+loader = after_batches_that_took_no_step(dataset)
 for epoch in range(loader.next_epoch, EPOCHS):
     lengths.append(loader.next_pass_length())
     break
@@ -1544,25 +1524,26 @@ def test_what_comes_before_the_loop_does_not_use_up_a_short_rest(open_dataset, o
     assert loop.stepped_on == order[8 * (13 - left) :]
 
 
+def train_from_next_epoch(loader, loop):
+    for _ in range(loader.next_epoch, EPOCHS):
+        for batch in loader:
+            loop.train(batch)
+    return loop.stepped_on
+
+
 def test_a_look_after_a_warm_up_does_not_use_up_a_short_rest(open_dataset, order):
     loader, loop = resumed_after(11, open_dataset), Loop()
     for batch in islice(loader, 3):
         Loop().backward(batch)
     next(iter(loader))
-    for _ in range(loader.next_epoch, EPOCHS):
-        for batch in loader:
-            loop.train(batch)
-    assert loop.stepped_on == order[88:]
+    assert train_from_next_epoch(loader, loop) == order[88:]
 
 
 def test_a_short_rest_may_be_trained_on_before_the_loop(open_dataset, order):
     loader, loop = resumed_after(11, open_dataset), Loop()
     for batch in loader:
         loop.backward(batch)
-    for _ in range(loader.next_epoch, EPOCHS):
-        for batch in loader:
-            loop.train(batch)
-    assert loop.stepped_on == order[88:]
+    assert train_from_next_epoch(loader, loop) == order[88:]
 
 
 def test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop(open_dataset, order):
@@ -1571,10 +1552,7 @@ def test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop(ope
         if len(loop.model.trained_on) > 1000:
             break
         loop.backward(batch)
-    for _ in range(loader.next_epoch, EPOCHS):
-        for batch in loader:
-            loop.train(batch)
-    assert loop.stepped_on == order[88:]
+    assert train_from_next_epoch(loader, loop) == order[88:]
 
 
 def warm_up_by_islice(loader, most):
@@ -1743,15 +1721,11 @@ def test_lightning_resumes_whatever_a_subclass_does_to_its_state(
 def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, tmp_path, way):
     import lightning
 
+    from lightning_modules import Manual
     from reshuffle.lightning import DataModule
 
-    class ByHand(lightning.LightningModule):
-        automatic_optimization = False
-
-        def __init__(self):
-            super().__init__()
-            self.steps = torch.nn.Parameter(torch.zeros(101))
-            self.register_buffer("ends", torch.zeros(()))  # of epochs, and in hundreds of steps
+    class ByHand(Manual):
+        """Its `ends` are of epochs, and in hundreds of steps."""
 
         def training_step(self, batch, batch_idx):
             self.manual_backward(-self.steps[batch["x"]].sum())
@@ -1779,9 +1753,6 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
             if self.trainer.ckpt_path is None:
                 self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
 
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters(), 1.0)
-
     class Data(DataModule):
         def train_dataloader(self):
             loader = super().train_dataloader()
@@ -1790,7 +1761,7 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
     def fit(checkpoint=None, stops=(2,)):
         limit = 7 if way == "limited" else 1.0
         options = {"logger": False, "enable_checkpointing": False, "limit_train_batches": limit}
-        trainer, module = lightning.Trainer(accelerator="cpu", **options), ByHand()
+        trainer, module = lightning.Trainer(accelerator="cpu", **options), ByHand("ends")
         for epochs in stops:
             trainer.fit_loop.max_epochs = epochs
             trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
@@ -1807,30 +1778,15 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
 def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset, tmp_path, every_n_epochs):
     import lightning
 
+    from lightning_modules import Manual
     from reshuffle.lightning import DataModule
 
-    class ByHand(lightning.LightningModule):
-        automatic_optimization = False
-
-        def __init__(self):
-            super().__init__()
-            self.steps = torch.nn.Parameter(torch.zeros(101))
-            self.register_buffer("validations", torch.zeros(()))
-
-        def training_step(self, batch, batch_idx):
-            self.manual_backward(-self.steps[batch["x"]].sum())
-            if (batch_idx + 1) % 5 == 0:
-                self.optimizers().step()
-                self.optimizers().zero_grad()
-
+    class ByHand(Manual):
         def validation_step(self, _):
             self.validations += not self.trainer.sanity_checking
 
         def on_train_epoch_end(self):
             self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters(), 1.0)
 
     class Data(DataModule):
         def val_dataloader(self):
@@ -1838,7 +1794,7 @@ def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset,
 
     def fit(checkpoint=None):
         options = {"logger": False, "enable_checkpointing": False, "check_val_every_n_epoch": every_n_epochs}
-        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand()
+        trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand("validations")
         trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.validations.item()
 
@@ -1849,21 +1805,17 @@ def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset,
 def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs(open_dataset, tmp_path):
     import lightning
 
+    from lightning_modules import Manual
     from reshuffle.lightning import DataModule
 
-    class ByHand(lightning.LightningModule):
-        automatic_optimization = False
-
+    class ByHand(Manual):
         def __init__(self):
             super().__init__()
-            self.weight, self.validated_after = torch.nn.Parameter(torch.zeros(())), []
+            self.validated_after = []
 
         def training_step(self, batch, batch_idx):
-            self.manual_backward(self.weight * batch["x"].sum())
+            super().training_step(batch, batch_idx)
             self.latest = batch_idx
-            if (batch_idx + 1) % 5 == 0:
-                self.optimizers().step()
-                self.optimizers().zero_grad()
 
         def validation_step(self, _):
             if self.current_epoch:
@@ -1871,9 +1823,6 @@ def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs
 
         def on_train_epoch_end(self):
             self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters())
 
     class Data(DataModule):
         def val_dataloader(self):
@@ -1967,40 +1916,45 @@ def test_lightnings_total_counts_a_batch_once_that_a_resume_reads_again(lightnin
         make_trainer(accumulate_grad_batches=4).fit(Saving(), make_data(), ckpt_path=checkpoint)
 
 
-@pytest.mark.filterwarnings("ignore")
-def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
+def fit_by_hand(lightning_parts, hooks, **options):
     make_trainer, make_module, make_data = lightning_parts
-    positions = []
 
-    class ByHand(make_module):
+    class ByHand(hooks, make_module):
         automatic_optimization = False
 
         def training_step(self, batch):
             self.manual_backward(self.model(**batch)["loss"])
+            self.after_backward()
+
+    make_trainer(**options).fit(ByHand(), make_data())
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
+    positions = []
+
+    class Hooks:
+        def after_backward(self):
             self.model.weight.data -= self.lr * self.model.weight.grad
             self.optimizers().zero_grad()
 
         def on_train_batch_end(self, *_):
             positions.append(samples_before(self.trainer.train_dataloader))
 
-    make_trainer(max_epochs=1, limit_train_batches=4).fit(ByHand(), make_data())
+    fit_by_hand(lightning_parts, Hooks, max_epochs=1, limit_train_batches=4)
     assert positions[:3] == [8, 16, 24]
 
 
 @pytest.mark.filterwarnings("ignore")
 def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts):
-    make_trainer, make_module, make_data = lightning_parts
     positions = []
 
-    class ByHand(make_module):
-        automatic_optimization = False
-
-        def training_step(self, batch):
-            self.manual_backward(self.model(**batch)["loss"])
+    class Hooks:
+        def after_backward(self):
             positions.append(samples_before(self.trainer.train_dataloader))
 
     # A validation would drop the gradients.
-    make_trainer(limit_train_batches=2, limit_val_batches=0).fit(ByHand(), make_data())
+    fit_by_hand(lightning_parts, Hooks, limit_train_batches=2, limit_val_batches=0)
     assert positions == [0] * 4
 
 
@@ -2012,14 +1966,13 @@ def test_lightning_resumes_however_seldom_and_in_whatever_way_the_weights_change
 ):
     import lightning
 
+    from lightning_modules import Manual
     from reshuffle.lightning import DataModule
 
-    class ByHand(lightning.LightningModule):
-        automatic_optimization = False
-
+    class ByHand(Manual):
         def __init__(self):
             super().__init__()
-            self.steps, self.average = (torch.nn.Parameter(torch.zeros(101)) for _ in range(2))
+            self.average = torch.nn.Parameter(torch.zeros(101))
             self.is_stale = False
 
         def training_step(self, batch):
@@ -2042,9 +1995,6 @@ def test_lightning_resumes_however_seldom_and_in_whatever_way_the_weights_change
 
         def on_train_epoch_end(self):
             self.on_train_batch_end()
-
-        def configure_optimizers(self):
-            return torch.optim.SGD(self.parameters(), 1.0)
 
     def fit(checkpoint=None):
         trainer, module = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=3), ByHand()
