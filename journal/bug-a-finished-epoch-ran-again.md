@@ -10,11 +10,14 @@ Its scheduler was then an epoch ahead for good, and a mean over the pass divided
 **Fix.** A pass that has run out is over if its last batches wait for no step:
 
 - They had no backward pass, in a loop that neither holds nor gathers batches.
-- Their gradients are not finite.
+- Their gradients are not finite, in a loop that steps on most batches.
 - Their gradients are gone. Under ZeRO none ever show, so they must have shown as the pass ended, or the loop must step on most batches.
 - The loop has dropped such gradients before the next backward pass, whenever an earlier epoch left any. The state notes this habit for a resume.
 
 At first this held only in a process's first epoch, since the pass before was taken for a later one. Found by reading the code.
+
+A tester of the fix found two more. `zero_with_two_groups_misses_waiting_batches`: ZeRO steps once for each group of parameters, which passed for steps on most batches. Now the batches that a step followed are counted.
+`dcp_mixes_the_ranks_states`: under `no_sync` only one rank's waiting gradients had overflowed, so the ranks' states differed. Gradients that accumulate are no longer asked, and nor are FSDP's shards.
 
 **Cost.** If gradients are left at an epoch's end, they are read. Batches whose step a scaler skipped there are not tried again by a resume, just as an unbroken run would not.
 A loop with that habit which does step on the last epoch's gradients, after its checkpoint, misses them if it resumes from there, as in 0.1.0.

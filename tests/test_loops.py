@@ -856,6 +856,26 @@ def accumulates_out_of_sight(loop):
         loop.optimizer.zero_grad()
 
 
+def steps_on_two_groups_out_of_sight(loop):
+    """ZeRO steps its inner optimizer once for each group of parameters."""
+    for number, batch in enumerate(loop.loader):
+        loop.loss(batch).backward()
+        for _ in range(2 * (number % 3 == 2)):
+            loop.optimizer.step()
+        loop.optimizer.zero_grad()
+
+
+def overflows_as_it_accumulates(loop):
+    """Under `no_sync` the other ranks see nothing of it, and their states must be the same."""
+    leaves_gradients(loop)
+    loop.model.weight.grad += torch.inf
+
+
+def overflows_in_a_shard(loop):
+    loop.model.weight._fsdp_flattened = True
+    keeps_gradients_that_overflowed(loop)
+
+
 def first_epoch_of_a_resume(dataset, *epochs):
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
     for epoch in epochs:
@@ -879,7 +899,11 @@ def test_an_epoch_is_over_if_its_last_batches_wait_for_no_step(dataset, epoch, e
 
 
 @pytest.mark.parametrize(
-    "epoch", [leaves_gradients, gathers_on_into_the_next_epoch, accumulates_out_of_sight]
+    "epoch",
+    [
+        *(leaves_gradients, gathers_on_into_the_next_epoch, overflows_as_it_accumulates),
+        *(accumulates_out_of_sight, steps_on_two_groups_out_of_sight, overflows_in_a_shard),
+    ],
 )
 def test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one(dataset, epoch):
     assert first_epoch_of_a_resume(dataset, epoch) == 0
@@ -918,6 +942,16 @@ def test_an_epoch_is_not_over_if_the_gradients_of_an_earlier_one_were_used(datas
     assert first_epoch_of_a_resume(dataset, epoch, epoch, leaves_gradients) == 2
 
 
+def test_a_skipped_step_does_not_show_that_a_loop_drops_gradients(dataset):
+    def skips_its_last_step(loop):
+        for number, batch in enumerate(loop.loader):
+            loop.loss(batch).backward()
+            if number in (0, 4, 8):
+                loop.step()
+
+    assert first_epoch_of_a_resume(dataset, skips_its_last_step, leaves_gradients) == 1
+
+
 def test_a_resume_knows_that_the_loop_drops_an_epochs_last_gradients(dataset):
     def resumes(loop):
         state, loop.loader = loop.loader.state_dict(), EpochLoader(DataLoader(dataset, BATCH))
@@ -929,8 +963,9 @@ def test_a_resume_knows_that_the_loop_drops_an_epochs_last_gradients(dataset):
 
 def test_dropped_gradients_do_not_hold_a_state_back_until_the_next_epochs_first_step(dataset):
     def begins(loop):
+        batch = next(iter(loop.loader))
         loop.optimizer.zero_grad()
-        loop.loss(next(iter(loop.loader))).backward()
+        loop.loss(batch).backward()
 
     assert first_epoch_of_a_resume(dataset, leaves_gradients, begins) == 1
 

@@ -116,6 +116,10 @@ class Reader:
     """The numbers of those that raised. The loop has passed over them, and the pace never saw them."""
     trained: int = 0
     """How many of its batches the loop had worked on at the last optimizer step that was put down to it."""
+    steps: int = 0
+    """How often that number has risen. One update may be several steps, of optimizers or of their groups."""
+    step_size: int = 0
+    """By how much it rose last."""
     has_read_since_step: bool = False
     is_open: bool = True
     has_run_out: bool = False
@@ -260,7 +264,7 @@ class Readers:
                 reader.consumer = current_consumer()
                 reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
                 if reader.has_left_gradients and self._has_worked_since_step(reader):
-                    self._left = reader, LeftGradients()
+                    self._left = reader, LeftGradients(reader.taken - reader.trained >= reader.step_size)
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -422,10 +426,11 @@ class Readers:
             return pace.works_on_each_batch
         if (gradients := last_gradients()) is None or reader.may_hold_batches or pace.has_new_batches:
             return False
+        # While gradients accumulate, each rank may have its own, and under ZeRO none show.
+        steps_on_most = 2 * reader.steps > reader.taken
         if gradients:
-            return self.drops_gradients or have_overflowed(gradients)
-        # Under ZeRO none show while they accumulate.
-        return reader.has_left_gradients or 2 * pace.rounds > pace.taken
+            return self.drops_gradients or (steps_on_most and have_overflowed(gradients))
+        return reader.has_left_gradients or steps_on_most
 
     def _has_worked_since_step(self, reader: Reader) -> bool:
         """Whether the loop is through with its batches, and their last backward pass has had no step."""
@@ -434,7 +439,9 @@ class Readers:
 
     def _see_fate_of(self, reader: Reader, gradients: LeftGradients) -> None:
         self._left = None
-        if (were_dropped := gradients.were_dropped()) is not None:
+        were_dropped = gradients.were_dropped()
+        # A loop that carries gradients on also drops those of a whole step, if a scaler skips it.
+        if were_dropped is not None and not (were_dropped and gradients.are_of_a_whole_step):
             self.drops_gradients = were_dropped and self.drops_gradients is not False
         if were_dropped:
             reader.trained = reader.taken
@@ -525,6 +532,8 @@ class Readers:
             latest = (it for it in candidates if it.over is candidates[0].over)
             reader = max(latest, key=lambda it: (it.trained > 0 or it.before is not None, it.is_open))
             self._trainer, trained = reader.in_use()
+            if (size := trained - self._trainer.trained) > 0:
+                self._trainer.steps, self._trainer.step_size = self._trainer.steps + 1, size
             self._trainer.trained, self._last_stepped_on = trained, reader
             self._has_stepped, self._first_step = True, None
         elif self._first_step:

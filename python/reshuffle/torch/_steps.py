@@ -319,6 +319,10 @@ def last_gradients() -> list[Any] | None:
 
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
+    """False under FSDP, where a rank sees only its shards, and all must answer alike."""
+    groups = vars(last_optimizer())["param_groups"]
+    if any(hasattr(it, "_fsdp_flattened") for group in groups for it in group["params"]):
+        return False
     return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
 
 
@@ -326,10 +330,9 @@ class LeftGradients:
     """Those that wait for a step as a pass ends."""
 
     @uncompiled
-    def __init__(self) -> None:
-        gradients = last_gradients() or []
-        self._versions = set() if have_overflowed(gradients) else _versions(gradients)
-        self._steps = count_steps()
+    def __init__(self, are_of_a_whole_step: bool) -> None:
+        self.are_of_a_whole_step = are_of_a_whole_step
+        self._versions, self._steps = _versions(last_gradients() or []), count_steps()
 
     @uncompiled
     def were_dropped(self) -> bool | None:
