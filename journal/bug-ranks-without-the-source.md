@@ -9,11 +9,12 @@ Once [`len` went by the source too](bug-a-last-step-never-came.md), only the hea
 
 **Fix.** When ranks exchange their workers' names, each also names the callers' files that it lacks. Those that have such a file then send it. If none has, all judge alike too.
 The driver's machine often has no Train worker, so `reshuffle.ray.TorchConfig` also sends its script to each.
+A tester of this fix found a machine with an earlier version of the file (`ray_stale_copy_of_the_script`). So ranks compare digests, and all do without a file of which they have different versions. The driver's script replaces a worker's.
 Bytecode would need no exchange, but it differs with each version of Python, and three judgements now rest on the source.
 
 **Cost.** The callers' files are read when a dataset learns its ranks, and there is one more collective call if any is missing. A dataset that is given `local=` asks no group, and so shares nothing.
 
-**Tests.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` in `test_epoch_loader.py`, and `test_train_workers_get_the_source_of_the_drivers_script` in `test_ray.py`.
+**Tests.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` and the next in `test_epoch_loader.py`, and `test_train_workers_get_the_source_of_the_drivers_script` in `test_ray.py`.
 
 ## Still open
 

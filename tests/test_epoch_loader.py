@@ -968,12 +968,12 @@ for epoch in range(loader.next_epoch, EPOCHS):
 """
 
 
-def run_with_the_source_on_one_rank(folder, is_placed_by_hand, rank, socket):
+def run_with_the_source_on_one_rank(folder, rank, socket, is_placed_by_hand=False, is_stale=False):
     """As under Ray, which sends a function to other machines without its file."""
     (own := folder / f"machine{rank}").mkdir()
     os.chdir(own)
-    if rank == 0:
-        (own / "sent.py").write_text(SENT_PROGRAM)
+    if rank == 0 or is_stale:
+        (own / "sent.py").write_text("# an earlier version\n" * rank + SENT_PROGRAM)
     lengths = []
     names = {name: it for name, it in globals().items() if not name.startswith("__")}
     names["local"] = (rank, 2) if is_placed_by_hand else None
@@ -982,13 +982,21 @@ def run_with_the_source_on_one_rank(folder, is_placed_by_hand, rank, socket):
 
 
 def test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source(up, tmp_path):
-    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path, False), [up(1).socket("w0")] * 2)
+    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path), [up(1).socket("w0")] * 2)
     assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
 
 
+def expect_equal_passes(up, folder, **options):
+    run_group(folder, partial(run_with_the_source_on_one_rank, folder, **options), [up(1).socket("w0")] * 2)
+    assert (folder / "0.json").read_text() == (folder / "1.json").read_text()
+
+
+def test_ranks_get_equal_passes_though_one_has_an_earlier_version_of_the_source(up, tmp_path):
+    expect_equal_passes(up, tmp_path, is_stale=True)
+
+
 def test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source(up, tmp_path):
-    run_group(tmp_path, partial(run_with_the_source_on_one_rank, tmp_path, True), [up(1).socket("w0")] * 2)
-    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+    expect_equal_passes(up, tmp_path, is_placed_by_hand=True)
 
 
 def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):

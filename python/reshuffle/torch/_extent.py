@@ -6,12 +6,12 @@ A short rest does not show that, since a peek reads all of it too. See journal/b
 import ast
 import enum
 import inspect
-import linecache
 from contextlib import suppress
 from types import FrameType
 
 from reshuffle.torch._loader import callers, consumer_at
 from reshuffle.torch._passes import PEEK_BATCHES
+from reshuffle.torch._source import lines_of
 from reshuffle.torch._variables import variables_of
 
 
@@ -27,7 +27,7 @@ def current_extent(loader: object, length: int) -> Extent:
     if frame is None or not consumer_at(frame).is_loop:
         return Extent.UNKNOWN
     with suppress(SyntaxError, ValueError, RecursionError):
-        tree = ast.parse("".join(linecache.getlines(frame.f_code.co_filename, frame.f_globals)))
+        tree = ast.parse("".join(lines_of(frame.f_code.co_filename, frame.f_globals)))
         for loop in (it for it in ast.walk(tree) if isinstance(it, ast.For)):
             if loop.lineno <= frame.f_lineno <= (loop.iter.end_lineno or 0):
                 return _extent(loop, frame, loader, length)

@@ -5,13 +5,13 @@ Whatever could also want a whole epoch's length does not match. See journal/bug-
 
 import ast
 import functools
-import linecache
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 from reshuffle.torch._loader import callers
+from reshuffle.torch._source import lines_of
 
 SCOPES = (ast.Module, ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 ARITHMETIC = (ast.BinOp, ast.Add, ast.Sub, ast.Constant, ast.Load)
@@ -33,9 +33,10 @@ class PassLoop(NamedTuple):
 def loop_that_ends_by_length() -> PassLoop | None:
     """The one for which the program is calling `len`, perhaps on a wrapper that hands the call on."""
     for frame in callers():
-        line = linecache.getline(frame.f_code.co_filename, frame.f_lineno or 0, frame.f_globals)
+        lines, number = lines_of(frame.f_code.co_filename, frame.f_globals), frame.f_lineno or 0
+        line = "".join(lines[number - 1 : number])
         if frame.f_code.co_name != "__len__":
-            return _loop_at(frame.f_code.co_filename, frame.f_lineno)
+            return _loop_at(frame.f_code.co_filename, number) if lines else None
         if not re.fullmatch(r"\s*return len\([\w.]+\)\s*(#.*\s*)?", line):
             break  # it may keep the number, or compute with it
     return None
@@ -44,7 +45,7 @@ def loop_that_ends_by_length() -> PassLoop | None:
 @functools.lru_cache
 def _loop_at(file: str, line: int) -> PassLoop | None:
     with suppress(SyntaxError, ValueError, RecursionError):
-        tree = _Tree(ast.parse("".join(linecache.getlines(file))))
+        tree = _Tree(ast.parse("".join(lines_of(file))))
         calls = [it for it in _calls(tree.root, "len") if it.lineno == line]
         if len(calls) != 1:
             return None

@@ -10,7 +10,7 @@ from typing import Any
 import torch.distributed as dist
 
 from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
-from reshuffle.torch._source import missing_files, share_files
+from reshuffle.torch._source import file_digests, share_files
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -36,10 +36,9 @@ class Ranks:
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE), missing_files()), group)
+        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE), file_digests()), group)
         _check_one_job([it[:2] for it in places])
-        if missing := {file for *_, files in places for file in files}:
-            share_files(missing, group)
+        share_files([digests for *_, digests in places], group)
         names = [name for name, *_ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
 

@@ -4,6 +4,7 @@ import ast
 import inspect
 import linecache
 import re
+import zlib
 from collections.abc import Iterator
 from contextlib import suppress
 from types import FrameType, FunctionType
@@ -14,17 +15,28 @@ import torch.distributed as dist
 from reshuffle.torch._loader import callers
 
 
-def missing_files() -> set[str]:
-    """The callers' whose source is not here, as where Ray has sent a function."""
-    files = {it.f_code.co_filename: it.f_globals for it in callers()}
-    return {it for it, names in files.items() if not (it.startswith("<") or linecache.getlines(it, names))}
+# The files of which ranks have different versions. Nothing says which of them is running.
+_disputed: set[str] = set()
 
 
-def share_files(files: set[str], group: "dist.ProcessGroup | None") -> None:
-    """Gives each rank those that any has, since all must judge the program alike. A collective call."""
-    by_rank: list[Any] = [None] * dist.get_world_size(group)
-    dist.all_gather_object(by_rank, {it: linecache.getlines(it) for it in files}, group)
-    use_files({file: max((it[file] for it in by_rank), key=len) for file in files})
+def lines_of(file: str, names: dict[str, Any] | None = None) -> list[str]:
+    return [] if file in _disputed else linecache.getlines(file, names)
+
+
+def file_digests() -> dict[str, int]:
+    """Of the callers' source. 0 if it is not here, as where Ray has sent a function."""
+    files = {it.f_code.co_filename: it.f_globals for it in callers() if it.f_code.co_filename[:1] != "<"}
+    return {it: zlib.crc32("".join(linecache.getlines(it, names)).encode()) for it, names in files.items()}
+
+
+def share_files(digests: list[dict[str, int]], group: "dist.ProcessGroup | None") -> None:
+    """Gives all ranks the same source or none, since they must judge the program alike. A collective call."""
+    versions = {file: {it[file] for it in digests if file in it} for file in set().union(*digests)}
+    _disputed.update(disputed := {file for file, found in versions.items() if len(found - {0}) > 1})
+    if missing := {file for file, found in versions.items() if 0 in found} - disputed:
+        by_rank: list[Any] = [None] * len(digests)
+        dist.all_gather_object(by_rank, {it: linecache.getlines(it) for it in missing}, group)
+        use_files({file: max((it[file] for it in by_rank), key=len) for file in missing})
 
 
 def main_files() -> dict[str, list[str]]:
@@ -34,9 +46,9 @@ def main_files() -> dict[str, list[str]]:
 
 
 def use_files(files: dict[str, list[str]]) -> None:
-    """In place of any that are not here."""
+    """In place of what is here, which may be an earlier version."""
     for file, lines in files.items():
-        if lines and not linecache.getlines(file):
+        if lines:
             linecache.cache[file] = sum(map(len, lines)), None, lines, file
 
 
@@ -47,7 +59,7 @@ def is_start_of_a_loop(attribute: str) -> bool:
     """
     value = rf"[\w.]+\.{attribute}"
     for frame in callers():
-        lines, number = linecache.getlines(frame.f_code.co_filename, frame.f_globals), frame.f_lineno
+        lines, number = lines_of(frame.f_code.co_filename, frame.f_globals), frame.f_lineno
         line = "".join(lines[number - 1 : number]).partition("#")[0].strip()
         if re.fullmatch(f"return {value}", line):
             value = r"[\w.]+\(.*\)"
