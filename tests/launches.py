@@ -68,10 +68,14 @@ class Machine:
     def exit_code(self):
         return self.process.wait(PATIENCE_S)
 
+    def processes(self):
+        """Empty once `run` has been reaped, since its id may then be another test's."""
+        return family(self.process.pid) if self.process.returncode is None else []
+
     def nodes(self):
         """{role: pid} of its nodes and its keeper."""
         nodes = {}
-        for pid in family(self.process.pid)[1:]:
+        for pid in self.processes()[1:]:
             with contextlib.suppress(OSError):
                 argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
                 if argv[0].endswith("/reshuffle"):
@@ -80,7 +84,7 @@ class Machine:
 
     def signal_all(self, number):
         """Signals every process of the machine, and returns their ids."""
-        pids = family(self.process.pid)
+        pids = self.processes()
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)

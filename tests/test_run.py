@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import free_port, is_running, wait_until, write_corpus
+from cluster import free_port, is_running, start_time, wait_until, write_corpus
 from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 
@@ -51,11 +51,14 @@ def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits,
     )
     wait_until((tmp_path / "a/run-0/master/job.json").exists, "the master is up")
     nodes = wait_until(lambda: "keep-command" in (found := machines[0].nodes()) and found, "all nodes run")
+    # By the end, the dead master's id may be another test's.
+    started = {pid: start_time(pid) for pid in nodes.values()}
+    assert all(started.values())
     os.kill(nodes["master"], signal.SIGKILL)
 
     assert [machine.exit_code() for machine in machines] == [0, 0]
     assert float(re.search(r"accuracy ([\d.]+)", machines[0].log.read_text())[1]) > 0.9
-    assert not any(map(is_running, nodes.values()))
+    assert not any(is_running(pid) and start_time(pid) == at for pid, at in started.items())
     assert "a master took over in term 2" in (tmp_path / "report.html").read_text()
     status = machines[0].status()
     assert status["link"]["peers"] is not None
