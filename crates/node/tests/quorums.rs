@@ -1415,21 +1415,3 @@ fn a_master_with_no_record_resumes_from_half_of_the_folders_with_no_operator() {
 fn a_new_job_does_not_resume_one_that_has_left_half_of_its_folders() {
     assert!(!tells_of_an_epoch(&with_folders(2, 4)));
 }
-
-/// Workers give a master up that is silent for 4 s, and it is silent while it saves a term or a void.
-#[test]
-#[ignore = "a known issue"]
-fn restarted_workers_elect_a_master_whose_every_save_outlasts_their_patience() {
-    let mut stage = Stage::start(config(1), Some(record_of(1)), AnyLedger { is_shared: false });
-    for link in (40..50).map(LinkId) {
-        let term = stage.status().term;
-        stage.greet_as(link, "w0", WORKER, listing_two(Voter::default()));
-        stage.report_roll_call(&[link], answered());
-        if stage.status().term == term {
-            stage.answer_polls(&[link]);
-            break;
-        }
-        stage.hang_up(link);
-    }
-    assert!(stage.status().leads, "after {} terms", stage.status().term);
-}

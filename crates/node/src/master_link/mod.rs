@@ -21,6 +21,7 @@ pub const HEARTBEAT: Duration = ms(200);
 const REDIAL_AFTER: Duration = ms(100);
 /// Longer than an election takes, so that the next master tried is likely to be the leader.
 const GIVE_UP_AFTER: Duration = ms(4000);
+const MOST_PATIENCE: Duration = ms(32_000);
 /// If the election is not over after all, going back to the silent master would cost that long again.
 const AVOID_SILENT_FOR: Duration = ms(1500);
 /// A master of another job may be there for hours.
@@ -36,6 +37,9 @@ pub(crate) struct MasterLink {
     session: Option<Session>,
     /// When to dial if there is no session, or to give the session up if there is.
     deadline: Time,
+    /// For how long a master that has spoken may be silent. It is while it saves, and an election is lost with its
+    /// links, so this doubles whenever one is given up before it has a quorum.
+    patience: Duration,
     heartbeat_at: Time,
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
@@ -70,6 +74,7 @@ impl MasterLink {
             next: 0,
             session: None,
             deadline: Time::ZERO,
+            patience: GIVE_UP_AFTER,
             heartbeat_at: Time::ZERO,
             avoided: None,
             search: Search::default(),
@@ -148,6 +153,9 @@ impl MasterLink {
     fn dial(&mut self, now: Time, role: RoleInfo, out: &mut Outbox) {
         if let Some(silent) = &self.session {
             self.avoided = Some((silent.address, now + AVOID_SILENT_FOR));
+            if self.search.lacks_quorum() {
+                self.patience = MOST_PATIENCE.min(self.patience * 2);
+            }
         }
         self.hang_up(now, out);
         let is_avoided = self.avoided.is_some_and(|(silent, until)| silent == self.next && now < until);
@@ -194,7 +202,7 @@ impl MasterLink {
                 return None;
             }
         };
-        self.deadline = now + GIVE_UP_AFTER;
+        self.hear(now);
         // These order nothing, so they need no fence. Terms of different jobs say nothing about each other.
         match order {
             Order::Alive => {}
@@ -221,8 +229,15 @@ impl MasterLink {
     /// As [`Machine::receive_part`](crate::Machine::receive_part), for any link.
     pub fn receive_part(&mut self, now: Time, link: LinkId) {
         if self.session.as_ref().is_some_and(|session| session.link == link) {
-            self.deadline = now + GIVE_UP_AFTER;
+            self.hear(now);
         }
+    }
+
+    fn hear(&mut self, now: Time) {
+        if self.search.has_quorum_since().is_some_and(|since| now >= since + self.patience) {
+            self.patience = GIVE_UP_AFTER;
+        }
+        self.deadline = now + self.patience;
     }
 
     fn is_other_job(&self, job: JobId) -> bool {
@@ -352,5 +367,32 @@ mod tests {
             })
         });
         assert_eq!(dialled.map(Option::unwrap), ["paused", "standby", "standby", "standby", "paused"]);
+    }
+
+    /// Dials, and hears these standings, each so long after that. Returns how long it then bears silence.
+    fn patience_after(link: &mut MasterLink, standings: &[(u64, bool)]) -> Duration {
+        let (dialled_at, mut out) = (link.deadline, Outbox::default());
+        link.poll(dialled_at, &mut out, || RoleInfo::Relay { address: String::new() });
+        let mut now = dialled_at;
+        for &(after, has_quorum) in standings {
+            now = dialled_at + ms(after);
+            let order = Order::Standing(search::tests::standing(has_quorum));
+            let message = message::encode(&FromMaster { term: 0, order });
+            link.receive(now, LinkId(1), &message[message::LENGTH_BYTES..], &mut out);
+        }
+        link.deadline - now
+    }
+
+    #[test]
+    fn nodes_outwait_a_master_whose_every_save_breaks_off_its_election() {
+        let identity = Identity { name: "r0".into(), incarnation: 1 };
+        let mut link = MasterLink::new(identity, vec!["slow".into(), "slow too".into()], 0);
+        let waits = [(); 5].map(|()| patience_after(&mut link, &[(0, false)]).as_secs());
+        assert_eq!(waits, [4, 8, 16, 32, 32]);
+        assert_eq!(patience_after(&mut link, &[]), GIVE_UP_AFTER, "for one that has not spoken");
+        assert_eq!(patience_after(&mut link, &[(0, true), (10_000, true)]), MOST_PATIENCE);
+        for _ in 0..2 {
+            assert_eq!(patience_after(&mut link, &[(0, true), (32_000, true)]), GIVE_UP_AFTER);
+        }
     }
 }

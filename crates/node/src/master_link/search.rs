@@ -52,6 +52,10 @@ impl Search {
         self.present.is_some_and(|(standing, _)| !standing.has_quorum)
     }
 
+    pub fn has_quorum_since(&self) -> Option<Time> {
+        self.present.filter(|(standing, _)| standing.has_quorum).map(|(_, since)| since)
+    }
+
     pub fn is_unproven(&self) -> bool {
         self.present.is_some_and(|(standing, _)| standing.is_unproven)
     }
@@ -210,12 +214,12 @@ fn seems_a_stranger(ours: &Standing, address: usize, other: &Standing) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use reshuffle_plan::JobId;
 
     use super::*;
 
-    fn standing(has_quorum: bool) -> Standing {
+    pub fn standing(has_quorum: bool) -> Standing {
         let (progress, signed_off, voided, ballot) = Default::default();
         let (job, run, is_standby, has_settled_workers) = (JobId([0; 16]), None, false, false);
         Standing {
