@@ -120,7 +120,14 @@ pub enum ToMaster {
         worker: Option<String>,
     },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
-    AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
+    AskLaunch {
+        launch: LaunchId,
+        worker: String,
+        has_ended: bool,
+        /// True if the machine goes on in a later launch, since this one cannot without it. False if it is back.
+        #[serde(default)]
+        has_moved: Option<bool>,
+    },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },
     /// A node's last word to a master that it leaves for one of this term.
@@ -129,6 +136,8 @@ pub enum ToMaster {
     SenderTallies([(u64, Tally); 2]),
     /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
     Checkpoint(Checkpoint),
+    /// From a `reshuffle run`. As `ChangeMembers` that adds these, but for any whose process an operator has removed.
+    TakeIn { names: Vec<String> },
 }
 
 /// Some of one worker's needs.
