@@ -2,6 +2,9 @@
 
 import lightning
 import torch
+from torch.utils.data import DataLoader
+
+from reshuffle.lightning import DataModule
 
 
 class Plain(lightning.LightningModule):
@@ -35,3 +38,8 @@ class Manual(lightning.LightningModule):
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), 1.0)
+
+
+class Validated(DataModule):
+    def val_dataloader(self):
+        return DataLoader([0])

@@ -1786,8 +1786,7 @@ def test_lightning_resumes_gradients_that_wait_for_the_next_epoch(open_dataset, 
 def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset, tmp_path, every_n_epochs):
     import lightning
 
-    from lightning_modules import Manual
-    from reshuffle.lightning import DataModule
+    from lightning_modules import Manual, Validated
 
     class ByHand(Manual):
         def validation_step(self, _):
@@ -1796,14 +1795,10 @@ def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset,
         def on_train_epoch_end(self):
             self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
 
-    class Data(DataModule):
-        def val_dataloader(self):
-            return DataLoader([0])
-
     def fit(checkpoint=None):
         options = {"logger": False, "enable_checkpointing": False, "check_val_every_n_epoch": every_n_epochs}
         trainer, module = lightning.Trainer(accelerator="cpu", max_epochs=2, **options), ByHand("validations")
-        trainer.fit(module, Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        trainer.fit(module, Validated(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.steps.tolist(), module.validations.item()
 
     assert fit() == fit(tmp_path / "epoch0.ckpt")
@@ -1813,8 +1808,7 @@ def test_lightning_validates_no_more_often_after_waiting_gradients(open_dataset,
 def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs(open_dataset, tmp_path):
     import lightning
 
-    from lightning_modules import Manual
-    from reshuffle.lightning import DataModule
+    from lightning_modules import Manual, Validated
 
     class ByHand(Manual):
         def __init__(self):
@@ -1832,15 +1826,11 @@ def test_lightning_validates_after_the_same_batches_when_it_counts_across_epochs
         def on_train_epoch_end(self):
             self.trainer.save_checkpoint(tmp_path / f"epoch{self.current_epoch}.ckpt")
 
-    class Data(DataModule):
-        def val_dataloader(self):
-            return DataLoader([0])
-
     def fit(checkpoint=None):
         options = {"logger": False, "enable_checkpointing": False, "check_val_every_n_epoch": None}
         options |= {"val_check_interval": 10, "num_sanity_val_steps": 0}
         trainer = lightning.Trainer(accelerator="cpu", max_epochs=2, **options)
-        trainer.fit(module := ByHand(), Data(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
+        trainer.fit(module := ByHand(), Validated(DataLoader(open_dataset(), 8)), ckpt_path=checkpoint)
         return module.validated_after
 
     assert fit() == fit(tmp_path / "epoch0.ckpt")

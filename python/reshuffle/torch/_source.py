@@ -14,7 +14,6 @@ import torch.distributed as dist
 
 from reshuffle.torch._loader import callers
 
-
 # The files of which ranks have different versions. Nothing says which of them is running.
 _disputed: set[str] = set()
 
