@@ -14,3 +14,10 @@ If the weights cannot be read, or a forward pass writes to them, an epoch with n
 
 **Tests.** In `test_epoch_loader.py`, `test_lightning_follows_updates_by_hand_beside_an_optimizer`, `test_lightning_may_accumulate_by_hand_through_a_whole_epoch` and
 `test_lightning_resumes_however_seldom_and_in_whatever_way_the_weights_change`. The second used to validate between its epochs, which drops the gradients that it is about, and no longer does.
+
+## A norm passed for an update
+
+Found by a tester of this fix (`lightning_renorm_counts_as_a_step`). A module that scaled a weight after each batch lost the batches before each epoch's first step.
+Now a change to the weights counts only until an optimizer has stepped, also in an earlier run. Test: `test_lightning_takes_no_norm_for_an_update_once_an_optimizer_has_stepped`.
+
+Before a job's first step it is still open. A module that updates by hand beside an idle optimizer, and clears its gradients late, has shown the same by then.

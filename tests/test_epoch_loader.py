@@ -1943,6 +1943,34 @@ def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
     assert positions[:3] == [8, 16, 24]
 
 
+def positions_beside_a_norm(lightning_parts):
+    """After each batch of a module that steps on every fourth and the last, and scales a weight after each."""
+    positions = []
+
+    class Hooks:
+        def after_backward(self):
+            if len(positions) % 13 in (3, 7, 11, 12):
+                self.optimizers().step()
+                self.optimizers().zero_grad()
+
+        def on_train_batch_end(self, *_):
+            self.model.weight.data *= 0.9
+            positions.append(samples_before(self.trainer.train_dataloader))
+
+    fit_by_hand(lightning_parts, Hooks, limit_val_batches=0)
+    return positions
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_takes_no_norm_for_an_update_once_an_optimizer_has_stepped(lightning_parts):
+    assert positions_beside_a_norm(lightning_parts)[13:17] == [101, 101, 101, 133]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step(lightning_parts):
+    assert positions_beside_a_norm(lightning_parts)[:4] == [0, 0, 0, 32]
+
+
 @pytest.mark.filterwarnings("ignore")
 def test_lightning_may_accumulate_by_hand_through_a_whole_epoch(lightning_parts):
     positions = []

@@ -351,7 +351,7 @@ class _TrainerLoader(EpochLoader):
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
         self.has_trained, self._thread = True, threading.get_ident()
         if not self.trainer.lightning_module.automatic_optimization and self._has_optimizer():
-            self._by_hand.watch()
+            self._by_hand.watch(has_stepped=self.trainer.global_step > 0)
         if waiting:
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:

@@ -210,12 +210,13 @@ class UpdatesByHand:
         self._count = 0
         self._trained: list[weakref.ref[Any]] | None = None
         self._weights: Checksums = {}
-        self._has_missed_one = False
+        self._has_missed_one = self._has_stepped = False
 
-    def watch(self) -> None:
+    def watch(self, has_stepped: bool) -> None:
         """Goes on, or after a step begins anew with the weights that the next backward pass reaches."""
         with WORK_LOCK:
             self._trained, self._has_missed_one = self._trained if self._weights else None, False
+            self._has_stepped |= has_stepped
             step_watch().observers.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -229,7 +230,7 @@ class UpdatesByHand:
     def see_work(self, losses: Iterable[Any] | None) -> None:
         if losses is None:
             if self._trained:
-                self._weights = {}
+                self._weights, self._has_stepped = {}, True
                 step_watch().observers.discard(self)
             return
         self._trained = self._trained or [weakref.ref(it) for it in _leaves(losses)]
@@ -237,8 +238,10 @@ class UpdatesByHand:
         self._has_missed_one |= self._have_changed()
 
     def count(self) -> int:
-        if self._weights:
-            self._count += self._have_changed()
+        if self._weights and self._have_changed():
+            # Beside an optimizer that steps, it may only be a clamp or a norm.
+            self._count += not self._has_stepped
+            self._has_missed_one |= self._has_stepped
         return self._count
 
     @uncompiled
