@@ -17,9 +17,14 @@ The loader may be behind a progress bar, another name, or a wrapper whose `__len
 
 Once such a `range` has ended, the loop has left its epoch, though its iterator is still open.
 
-**Cost.** The file that calls `len` is parsed once for each such line. After a resume, a `len` before such a loop waits for the epoch, as the loop is about to.
+The tester found two more, and in both the comparison now gets a whole epoch's length, as before the fix:
 
-**Tests.** `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length` and `test_a_length_that_serves_all_epochs_is_a_whole_ones` in `test_loops.py`; `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step`.
+- `two_lengths_in_one_loop`: a helper chose `no_sync` by the whole length, so the last step had no all-reduce and the replicas parted. DDP shows that its last pass was not synchronized. Such a loop misses that step.
+- `last_batch_action_runs_twice`: the pass of batches that had waited for a step marked its epoch's end a second time. It still does if the length is given a name before the loop.
+
+**Cost.** At a resumed pass's last batch, the garbage collector is asked for DDP's modules. The file that calls `len` is parsed once for each such line. After a resume, a `len` before such a loop waits for the epoch, as the loop is about to.
+
+**Tests.** `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length` and `test_a_length_that_serves_all_epochs_is_a_whole_ones` in `test_loops.py`; `test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step`, `test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step`.
 
 ## Still open
 

@@ -8,7 +8,7 @@ import json
 import os
 import pickle
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice, pairwise, product
 from pathlib import Path
@@ -999,6 +999,34 @@ def test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_sou
     expect_equal_passes(up, tmp_path, is_placed_by_hand=True)
 
 
+def step_at_the_length_under_no_sync(rank, socket):
+    def syncs(number, batches):
+        return number % 4 == 0 or number == batches
+
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader, loop = EpochLoader(DataLoader(dataset, 4)), Loop()
+    model = torch.nn.parallel.DistributedDataParallel(loop.model)
+    for batch in islice(loader, 4):
+        model(**batch)["loss"].backward()
+        loop.step()
+    state = loader.state_dict()
+    for has_a_helper in (False, True):
+        loader.load_state_dict(state)
+        for number, batch in enumerate(loader, 1):
+            is_last = not has_a_helper and number == len(loader)
+            with nullcontext() if is_last or syncs(number, len(loader)) else model.no_sync():
+                model(**batch)["loss"].backward()
+            if number % 4 == 0 or number == len(loader):
+                loop.step()
+        assert has_a_helper or loop.model.weight.grad is None
+        torch.distributed.all_gather_object(weights := [None] * 2, loop.model.weight.item())
+        assert weights[0] == weights[1]
+
+
+def test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized(up, tmp_path):
+    run_group(tmp_path, step_at_the_length_under_no_sync, [up(1).socket("w0")] * 2)
+
+
 def test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks(open_dataset, order):
     loader = after_batches_that_took_no_step(open_dataset())
     print(loader.next_epoch)
@@ -1944,7 +1972,7 @@ def test_lightning_follows_updates_by_hand_beside_an_optimizer(lightning_parts):
 
 
 def positions_beside_a_norm(lightning_parts):
-    """After each batch of a module that steps on every fourth and the last, and scales a weight after each."""
+    """After each batch, in a module that steps on every fourth and the last, and keeps scaling a weight."""
     positions = []
 
     class Hooks:

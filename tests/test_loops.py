@@ -1097,6 +1097,15 @@ def test_a_resumed_loop_with_no_source_may_find_its_last_batch_by_the_loaders_le
     expect_a_last_step(dataset, names["by_its_index"])
 
 
+def test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step(dataset):
+    loader, ends = resumed_with_waiting_batches(dataset), []
+    for epoch in range(loader.next_epoch, EPOCHS):
+        for number, _ in enumerate(loader, 1):
+            if number == len(loader):
+                ends.append(epoch)
+    assert ends == [1]
+
+
 def test_a_length_that_serves_all_epochs_is_a_whole_ones(dataset):
     loader = resumed_with_waiting_batches(dataset)
     length, ends = len(loader), []

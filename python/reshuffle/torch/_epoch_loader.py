@@ -27,7 +27,7 @@ from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
 from reshuffle.torch._source import is_start_of_a_loop
-from reshuffle.torch._steps import last_optimizer
+from reshuffle.torch._steps import has_unsynchronized_gradients, last_optimizer
 from reshuffle.torch._stock_lightning import Resume, current_resume
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
@@ -66,6 +66,7 @@ class EpochLoader:
         self._loaded: Position | None = None
         # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
+        self._ended_epoch: int | None = None  # that earlier one
         self._awaits_loop = False  # from a resume until a loop starts at `next_epoch`
         # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
         self._is_read_for_training: Callable[[], bool] | None = None
@@ -103,7 +104,8 @@ class EpochLoader:
             return self._length
         if loop.has_begun:
             lengths = (self._lengths.get((loop.file, line)) for line in loop.header)
-            return next(filter(None, lengths), self._length)
+            length = next(filter(None, lengths), self._length)
+            return length if length == self._length or self._may_mark_the_end() else self._length
         length = self.next_pass_length() if self._loaded else self._length
         if loop.lines:
             self._counted_by, self._lengths[loop.file, loop.header.start] = loop, length
@@ -228,6 +230,7 @@ class EpochLoader:
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
         self._awaits_loop, self._readers.drops_gradients = True, drops_gradients or None
+        self._ended_epoch = position.epoch if loop_epoch else None
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:
@@ -271,6 +274,13 @@ class EpochLoader:
     def _length_from(self, current: Pass) -> int:
         whole = self._most_batches() or self._length
         return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
+
+    def _may_mark_the_end(self) -> bool:
+        """Not of an epoch whose end the loop has seen, nor if it has not prepared for a step there."""
+        if self._start.epoch == self._ended_epoch and not self._loop_epoch:
+            return False
+        is_through = self._pass is not None and self._readers.has_worked_through(self._pass)
+        return not (is_through and has_unsynchronized_gradients())
 
     def _has_left_its_pass(self) -> bool:
         is_counted_out = self._counted_by is not None and not self._counted_by.is_running()

@@ -134,7 +134,7 @@ class Reader:
     @property
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
-        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
+        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self.is_worked_through
 
     @property
     def has_read_on(self) -> bool:
@@ -142,7 +142,7 @@ class Reader:
         return self.taken > PEEK_BATCHES or (self.extent is Extent.WHOLE and self.pace.has_worked)
 
     @property
-    def _is_worked_through(self) -> bool:
+    def is_worked_through(self) -> bool:
         """Whether each batch of the pass has had a backward pass. A single one may have been a warm-up's."""
         has_all = self.taken == len(self.over.turns) and (self.taken > 1 or self.over.is_counted)
         return has_all and self.pace.passes >= self.taken - len(self.failed)
@@ -348,6 +348,10 @@ class Readers:
         at_last_batch = (it for it in self._of(over) if it.taken == len(over.turns) and not it.has_run_out)
         is_at_it = any((it.is_open and not is_counted_out) or it.was_cut_short() for it in at_last_batch)
         return self.has_finished(over) and not is_at_it
+
+    def has_worked_through(self, over: Pass) -> bool:
+        """Whether even the last batch has had its backward pass."""
+        return any(it.is_worked_through and not it.pace.has_new_batches for it in self._of(over))
 
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))

@@ -11,6 +11,7 @@ from itertools import chain
 from typing import Any, NamedTuple, Protocol
 
 import torch
+from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import callers, is_called_from
@@ -138,12 +139,7 @@ class FirstStep:
 
     @uncompiled
     def __init__(self) -> None:
-        # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
-        # on to a tuple that another thread is still filling, which then fails.
-        classes: list[type] = [Optimizer, *EMBEDDINGS]
-        for kind in classes:
-            classes += kind.__subclasses__()
-        found = gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
+        found = _referrers(Optimizer, *EMBEDDINGS)
         optimizers = {id(it): it for it in found if issubclass(type(it), Optimizer)}.values()
         self._optimizers = [weakref.ref(it) for it in optimizers]
         embeddings = (vars(it) for it in found if issubclass(type(it), EMBEDDINGS))
@@ -249,6 +245,25 @@ class UpdatesByHand:
         trained = (weights for it in self._trained or () if (weights := it()) is not None)
         before, self._weights = self._weights, _weights(trained)
         return _differ(before, self._weights)
+
+
+@uncompiled
+def has_unsynchronized_gradients() -> bool:
+    """Whether DDP's latest pass ran under `no_sync`, so that a step now would part the replicas."""
+    models = (
+        it for it in _referrers(DistributedDataParallel) if issubclass(type(it), DistributedDataParallel)
+    )
+    apart = (it for it in models if not vars(it).get("require_forward_param_sync", True))
+    return any(it.grad is not None for model in apart for it in model.parameters())
+
+
+def _referrers(*kinds: type) -> list[Any]:
+    """All objects of these classes, among others. PyTorch keeps no list, but each refers to its class."""
+    classes = list(kinds)
+    for kind in classes:
+        classes += kind.__subclasses__()
+    # `gc.get_objects` would also hold on to a tuple that another thread is still filling, which then fails.
+    return gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
 
 
 def _held_by_callers() -> list[Any]:
