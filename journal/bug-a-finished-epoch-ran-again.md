@@ -27,4 +27,6 @@ A loop with that habit which does step on the last epoch's gradients, after its 
 ## Still open
 
 The end of a job's first epoch, in a loop that drops its last gradients only as the next begins. It has made the calls of one that clears them once before the loop and carries them on, whose batches would be missed.
+A loop that drops them only now and then, and did so the first time, is taken to do so always until it carries some on (`one_drop_becomes_a_habit`, found by a tester of the fix).
+Until then it has made the same calls. To wait for a second time would put the commoner loop's schedule an epoch ahead, where this misses less than a step.
 Behind a prefetcher, a last batch that was passed over looks like one that is still held.

@@ -970,6 +970,14 @@ def test_dropped_gradients_do_not_hold_a_state_back_until_the_next_epochs_first_
     assert first_epoch_of_a_resume(dataset, leaves_gradients, begins) == 1
 
 
+def test_an_epoch_is_not_over_in_a_loop_that_drops_gradients_only_now_and_then(dataset):
+    def goes_on(loop):
+        loop.optimizer.zero_grad()
+        carries_gradients_on(loop)
+
+    assert first_epoch_of_a_resume(dataset, carries_gradients_on, goes_on) == 1
+
+
 def test_a_jobs_first_epoch_is_over_if_the_next_will_begin_by_dropping_its_gradients(dataset):
     assert first_epoch_of_a_resume(dataset, leaves_gradients) == 1
 
