@@ -17,7 +17,7 @@ from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, w
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
-from test_two_masters import list_masters
+from test_two_masters import describe_copy, list_masters, set_flag, slices_within
 
 
 @pytest.fixture
@@ -544,5 +544,20 @@ def test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_b
 
 def test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches(job, etcd, corpus):
     list_masters(job, job.nodes["m1"]["address"])
+    assert all(slices_within(job, 2, job.workers, 40))
     check_epoch(job, corpus, 2)
-    assert etcd.value("/leader") == "m1"
+
+
+def test_replaced_workers_that_reach_only_a_standby_do_not_take_the_lead_there(job, etcd, corpus, tmp_path):
+    old, new = ["w1", "w2"], ["new-w1", "new-w2"]
+    for name, copy in zip(old, new, strict=True):
+        job.kill(name)
+        describe_copy(job, name, copy, name=name, dir=tmp_path / copy)
+        job.nodes[copy]["socket"] = str(tmp_path / copy / "worker.sock")
+        job.restart(copy)
+    assert_whole(job.epoch(2, ["w0", *new]), corpus)
+    leader = etcd.value("/leader")
+    for name in old:
+        set_flag(job, name, "--master", job.nodes["m2" if leader == "m1" else "m1"]["address"])
+        job.restart(name)
+    assert not any(slices_within(job, 2, old, 20))

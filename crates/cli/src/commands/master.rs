@@ -247,8 +247,7 @@ fn lead_when_elected(
     mut candidate: Candidate,
     mirror: &Mirror,
 ) -> Result<()> {
-    let mut standby =
-        Standby { standing: || mirror.with(|copy| config.standing_by(copy)), on_hello: candidate.on_hello() };
+    let mut standby = Standby(|| mirror.with(|copy| config.standing_by(copy)));
     // Nodes of the job that etcd has, which is not the one that it has guessed, have called here.
     let mut is_awaited = false;
     loop {

@@ -76,7 +76,7 @@ use self::{
 pub use self::{
     record::{Ledger, Record},
     seals::Sealer,
-    standby::{Standby, Stranded},
+    standby::Standby,
 };
 use crate::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 

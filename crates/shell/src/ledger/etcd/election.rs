@@ -2,20 +2,20 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_node::{
-    Exit, Time,
-    master::{MasterConfig, Record, Stranded},
+    Exit,
+    master::{MasterConfig, Record},
 };
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::control::{LaunchId, RoleInfo, Term};
+use reshuffle_wire::control::{LaunchId, Term};
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, Leader, Mirror, Stored,
+    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror, Stored,
     lease::{LEASE, Lease},
     parts,
 };
@@ -33,9 +33,6 @@ pub struct Candidate {
     launch: Option<LaunchId>,
     blank: Record,
     mirror: Mirror,
-    stranded: Arc<Mutex<Stranded>>,
-    /// The lease of the leader that it last saw.
-    leading_lease: Option<u64>,
     /// Nobody has been seen to lead since we did, so our copy of the record is the newest.
     led_last: bool,
     /// Set while etcd has neither a leader nor a record.
@@ -77,8 +74,6 @@ impl Candidate {
             launch,
             blank: config.blank_record(),
             mirror,
-            stranded: Arc::default(),
-            leading_lease: None,
             led_last,
             vacant_since,
             mirrored_at,
@@ -87,28 +82,6 @@ impl Candidate {
             came_back: None,
             is_in_doubt,
         }
-    }
-
-    /// For the [`Standby`](reshuffle_node::master::Standby) that answers callers meanwhile.
-    pub fn on_hello(&self) -> impl FnMut(Time, String, &RoleInfo) + use<> {
-        let (stranded, mirror) = (self.stranded.clone(), self.mirror.clone());
-        move |now, name, role| {
-            let mut stranded = stranded.lock().expect("nothing panics under this lock");
-            mirror.with(|copy| copy.map(|copy| stranded.note_hello(now, name, role, copy)));
-        }
-    }
-
-    /// Whether most workers have long called here in vain, while this same leader has held the lease.
-    fn is_out_of_reach(&mut self, leader: &Leader) -> bool {
-        let mut stranded = self.stranded.lock().expect("nothing panics under this lock");
-        if self.leading_lease.replace(leader.lease) != Some(leader.lease) {
-            stranded.forget();
-        }
-        let is_out_of_reach = leader.launch == self.launch && stranded.call_for_another_leader();
-        if is_out_of_reach {
-            tracing::warn!("taking the lead, since most workers keep calling here in place of the leader");
-        }
-        is_out_of_reach
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another job, run or
@@ -151,13 +124,12 @@ impl Candidate {
             .then_some((record.state.spec, has_a_leader))
     }
 
-    /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch or out of reach.
+    /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self) -> Result<Option<Leadership>, Failure> {
         let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
         let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
-        if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch && !self.is_out_of_reach(leader))
-        {
+        if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
             return self.mirror_if_due().map(|()| None);
         }
         // After a wipe the last leader has the best copy, so it is given time to come first.
