@@ -6,9 +6,15 @@ Found by a tester of the operator's tools. Case: `snapshot_of_the_job_before`.
 
 **Cause.** A record of another run or job in etcd always meant that the master's own was the one left over.
 
-**Fix.** A master notes etcd's revision at each read. Another run's record that was written before that can only have come back, and counts as a wiped etcd does for as long as nobody writes to it.
-A master that starts only after the restore has read nothing, and cannot tell. It still exits with 2. If the settings are the same, it also names the `etcdctl del` for this case.
+**What was tried.** A master noted etcd's revision at each read, and took another run's record that was written before that for one that had come back (`66ef6194`).
 
-**Cost.** None.
+But the revisions begin again when etcd is emptied. A tester of that fix froze a standby, emptied etcd and began the next run (`old_standby_overwrites_the_next_run`).
+The standby woke, and put its own record over that run's while its master was down. So the fix was undone.
 
-**Test.** `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` in `tests/test_etcd.py`.
+To give up once a leader is seen to live beside that record would not do: the new run's master may be down just as the standby wakes.
+The standby then reads what it would after a restore, which is another run's record, at a lower revision, with no leader.
+
+**Still open.** The masters exit with 2. If the settings are the same, they now name the `etcdctl del` for this case.
+
+**Tests.** In `tests/test_etcd.py`, `test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_etcd` holds the undoing,
+and `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` is expected to fail.

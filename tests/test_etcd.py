@@ -561,3 +561,25 @@ def test_replaced_workers_that_reach_only_a_standby_do_not_take_the_lead_there(j
         set_flag(job, name, "--master", job.nodes["m2" if leader == "m1" else "m1"]["address"])
         job.restart(name)
     assert not any(slices_within(job, 2, old, 20))
+
+
+def test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_etcd(up, etcd):
+    cluster = up(1, "--masters", 2, "--etcd", etcd.url)
+    for epoch in range(30):  # etcd's revisions begin again, and must stay below what the standby has read.
+        cluster.epoch(epoch)
+    argv = ("status", cluster.nodes["m1"]["dir"], "--json")
+    wait_until(lambda: '"epoch":29' in reshuffle(*argv).stdout.replace(" ", ""), "it has a copy")
+    cluster.signal("m1", signal.SIGSTOP)
+    for name in (rest := ("m0", "r0", "s0", "w0")):
+        cluster.kill(name)
+    for name in ("m0", "w0"):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    etcd.wipe()
+    etcd.start()
+    for name in rest:
+        cluster.restart(name)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    cluster.signal("m1", signal.SIGCONT)
+    wait_until(lambda: not cluster.is_running("m1") or '"epoch":29' in etcd.value("/release"), "m1 has acted")
+    assert '"epoch":0' in etcd.value("/release")

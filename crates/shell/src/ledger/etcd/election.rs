@@ -15,9 +15,9 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::control::{LaunchId, Term};
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror, Stored,
+    ANSWER_WITHIN, Etcd, EtcdLedger, Mirror,
     lease::{LEASE, Lease},
-    parts,
+    parts::{self, Parts},
 };
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -40,10 +40,6 @@ pub struct Candidate {
     mirrored_at: Option<Instant>,
     /// The term and the serial of the first record that it read from etcd.
     first_seen: Option<(Term, u64)>,
-    /// etcd's revision when it last found no other run's record there.
-    read_in: u64,
-    /// The revision of an older one that it has found since. If that is written again, its run is in use.
-    came_back: Option<u64>,
     /// It may not begin the job, and has yet to see it go on.
     is_in_doubt: bool,
 }
@@ -78,8 +74,6 @@ impl Candidate {
             vacant_since,
             mirrored_at,
             first_seen,
-            read_in: 0,
-            came_back: None,
             is_in_doubt,
         }
     }
@@ -117,7 +111,7 @@ impl Candidate {
     }
 
     /// The job that has begun under this one's name, if that is another, and whether a master leads it.
-    pub fn other_job(&mut self) -> Option<(JobSpec, bool)> {
+    pub fn other_job(&self) -> Option<(JobSpec, bool)> {
         let has_a_leader = self.etcd.leader(ANSWER_WITHIN).ok()?.is_some();
         let record = self.etcd_record().ok()??;
         (!record.is_blank() && record.check_job(&self.spec).is_err())
@@ -156,7 +150,7 @@ impl Candidate {
         }
         let (etcd, mirror) = (self.etcd.clone(), self.mirror.clone());
         Ok(Some(Leadership {
-            ledger: EtcdLedger { etcd, lease: lease.clone(), stored: stored.parts, mirror, was_found_behind },
+            ledger: EtcdLedger { etcd, lease: lease.clone(), stored, mirror, was_found_behind },
             lease,
             found,
         }))
@@ -204,34 +198,19 @@ impl Candidate {
         self.is_in_doubt &= seen <= *self.first_seen.get_or_insert(seen) || record.term == 0;
     }
 
-    fn is_wiped(&mut self) -> Result<bool, Failure> {
+    fn is_wiped(&self) -> Result<bool, Failure> {
         Ok(self.local_record().is_some() && self.etcd_record()?.is_none())
     }
 
-    fn etcd_record(&mut self) -> Result<Option<Record>, Failure> {
-        let stored = self.etcd.read().map_err(Failure::EtcdUnavailable)?;
-        self.join(&stored)
+    fn etcd_record(&self) -> Result<Option<Record>, Failure> {
+        self.join(&self.etcd.read().map_err(Failure::EtcdUnavailable)?)
     }
 
-    /// Another run's record counts as none if it is older than what this master has read before. It has then come back
-    /// with a snapshot from when that run had the name.
-    fn join(&mut self, stored: &Stored) -> Result<Option<Record>, Failure> {
+    fn join(&self, stored: &Parts) -> Result<Option<Record>, Failure> {
         let keys = &self.etcd.record_prefix;
-        let record = parts::join(&stored.parts).map_err(|error| {
+        parts::join(stored).map_err(|error| {
             Failure::Fatal(Exit::Fatal(format!("cannot use the job record in etcd at {keys}: {error}")))
-        })?;
-        let run_of = |record: &Record| (record.state.spec.id(), record.state.roster.run);
-        let runs = self
-            .mirror
-            .with(|copy| copy.filter(|it| !it.is_blank()).map(run_of))
-            .zip(record.as_ref().map(run_of));
-        if runs.is_none_or(|(ours, theirs)| ours == theirs) {
-            (self.read_in, self.came_back) = (stored.read_in, None);
-            return Ok(record);
-        }
-        let has_come_back = stored.written_in < self.read_in
-            && stored.written_in == *self.came_back.get_or_insert(stored.written_in);
-        Ok(record.filter(|_| !has_come_back))
+        })
     }
 
     fn local_record(&self) -> Option<Record> {

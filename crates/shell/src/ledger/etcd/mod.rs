@@ -46,13 +46,6 @@ struct Leader {
     launch: Option<LaunchId>,
 }
 
-/// The keys of a record, and in which of etcd's revisions they were last written, and read.
-struct Stored {
-    parts: Parts,
-    written_in: u64,
-    read_in: u64,
-}
-
 /// One job's keys in one etcd.
 #[derive(Clone)]
 pub struct Etcd {
@@ -171,7 +164,7 @@ impl Etcd {
 
     /// Absent also if it cannot be used, which is for a master to report.
     pub fn record(&self) -> Result<Option<Record>, String> {
-        Ok(parts::join(&self.read()?.parts).ok().flatten())
+        Ok(parts::join(&self.read()?).ok().flatten())
     }
 
     /// The records of all jobs that were given no name, without their releases. A user whom etcd lets see only
@@ -219,18 +212,13 @@ impl Etcd {
         json!({ "key": to_base64(&self.record_prefix), "range_end": to_base64(end_of(&self.record_prefix)) })
     }
 
-    fn read(&self) -> Result<Stored, String> {
+    fn read(&self) -> Result<Parts, String> {
         let answer = self.gateway.call("kv/range", &self.record_range(), ANSWER_WITHIN)?;
         let part = |pair: &Value| {
             let key = String::from_utf8(from_base64(&pair["key"])).ok()?;
             Some((key.strip_prefix(&self.record_prefix)?.to_owned(), from_base64(&pair["value"])))
         };
-        let pairs = answer["kvs"].as_array().into_iter().flatten();
-        Ok(Stored {
-            parts: pairs.clone().filter_map(part).collect(),
-            written_in: pairs.map(|pair| parse_u64(&pair["mod_revision"])).max().unwrap_or(0),
-            read_in: parse_u64(&answer["header"]["revision"]),
-        })
+        Ok(answer["kvs"].as_array().into_iter().flatten().filter_map(part).collect())
     }
 
     /// Puts or deletes parts of the record, if that lease still leads and the last save is still this one.
