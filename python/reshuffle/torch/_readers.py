@@ -14,7 +14,16 @@ from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
+from reshuffle.torch._steps import (
+    WORK_LOCK,
+    FirstStep,
+    LeftGradients,
+    Work,
+    have_overflowed,
+    last_gradients,
+    step_watch,
+)
+from reshuffle.torch._threads import Handover
 
 
 @dataclass(frozen=True)
@@ -57,6 +66,18 @@ class Position:
         state = self.dataset_state
         epoch = state.pop("loop_epoch", 0)
         return replace(self, dataset=json.dumps(state)) if epoch else self, epoch
+
+    def with_habit(self, drops_gradients: bool) -> "Position":
+        """Notes that the loop drops the gradients which an epoch has left, for the process that resumes."""
+        if not drops_gradients:
+            return self
+        return replace(self, dataset=json.dumps(self.dataset_state | {"drops_gradients": True}))
+
+    def split_habit(self) -> tuple["Position", bool]:
+        """The position without that note, and whether it had it."""
+        state = self.dataset_state
+        drops = state.pop("drops_gradients", False)
+        return replace(self, dataset=json.dumps(state)) if drops else self, drops
 
 
 @dataclass(eq=False)
@@ -104,6 +125,7 @@ class Reader:
     place: int | None = None
     """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
+    handover: Handover = field(default_factory=Handover)
 
     @property
     def is_long(self) -> bool:
@@ -176,11 +198,18 @@ class Readers:
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
         self._has_read_on = False  # further than a peek or a warm-up does, since `clear`
+        self._left: tuple[Reader, LeftGradients] | None = None
+        self.drops_gradients: bool | None = None
+        """Whether the loop has dropped those that an epoch left, each time. None until one has left any."""
 
     def see_work(self, losses: Iterable[Any] | None) -> None:
+        if self._left and losses is not None:
+            self._see_fate_of(*self._left)
         for reader in self._readers:
             pace = reader.pace
             pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
+            if losses is not None:
+                reader.handover.see_backward()
         if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
@@ -230,6 +259,8 @@ class Readers:
             if reader.has_run_out:
                 reader.consumer = current_consumer()
                 reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
+                if reader.has_left_gradients and self._has_worked_since_step(reader):
+                    self._left = reader, LeftGradients()
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -245,6 +276,8 @@ class Readers:
             if reader.taken == PEEK_BATCHES and torch.is_grad_enabled():
                 reader.place = current_place()
             reader.has_read_since_step, reader.thread = True, threading.current_thread()
+            if reader.taken >= len(reader.over.turns) - 1 and self._is_beside_the_loop(reader):
+                reader.handover.add(batch)
             self._readers = [reader, *(it for it in self._readers if it is not reader)]
 
     def count_failure(self, reader: Reader) -> None:
@@ -259,7 +292,8 @@ class Readers:
         self._look()
         self._look_for_first_step()
         if self._sees_steps:
-            if (trainer := self._trainer) and self._has_dropped_its_last(trainer):
+            trainer = self._trainer
+            if trainer and (self._has_dropped_its_last(trainer) or self._has_had_all_of_a_threads(trainer)):
                 trainer.trained = trainer.taken
             return trainer.over.position_after(trainer.trained).at_step() if trainer else None
         reader = self._guess_trainer()
@@ -295,7 +329,7 @@ class Readers:
         pace = reader.pace
         if self._count_own_steps or (pace.is_in_lockstep and (pace.has_worked or pace.taken == 1)):
             return False
-        if self._sees_steps and not self._trainer:
+        if self._sees_steps and (not self._trainer or self._has_had_all_of_a_threads(reader)):
             return False
         return not (reader.has_run_out and (pace.passes or pace.rounds) % max(pace.taken, 1) == 0)
 
@@ -381,7 +415,7 @@ class Readers:
 
     def _has_dropped_its_last(self, reader: Reader) -> bool:
         """Whether a pass has just ended with batches that had no step, and that wait for none."""
-        pace, is_latest = reader.pace, all(it.over is reader.over for it in self._readers)
+        pace, is_latest = reader.pace, self._is_latest(reader)
         if not (reader.has_run_out and reader.trained < reader.taken and is_latest and pace.passes):
             return False
         if self._work.passes == self._work.passes_at_step:
@@ -389,9 +423,36 @@ class Readers:
         if (gradients := last_gradients()) is None or reader.may_hold_batches or pace.has_new_batches:
             return False
         if gradients:
-            return have_overflowed(gradients)
+            return self.drops_gradients or have_overflowed(gradients)
         # Under ZeRO none show while they accumulate.
         return reader.has_left_gradients or 2 * pace.rounds > pace.taken
+
+    def _has_worked_since_step(self, reader: Reader) -> bool:
+        """Whether the loop is through with its batches, and their last backward pass has had no step."""
+        is_through = not (reader.may_hold_batches or reader.pace.has_new_batches)
+        return reader is self._trainer and is_through and self._work.passes > self._work.passes_at_step
+
+    def _see_fate_of(self, reader: Reader, gradients: LeftGradients) -> None:
+        self._left = None
+        if (were_dropped := gradients.were_dropped()) is not None:
+            self.drops_gradients = were_dropped and self.drops_gradients is not False
+        if were_dropped:
+            reader.trained = reader.taken
+
+    def _is_latest(self, reader: Reader) -> bool:
+        """Whether no other pass has been read since. The one before may still be listed."""
+        return all(it.over is reader.over for it in self._readers[:1])
+
+    def _is_beside_the_loop(self, reader: Reader) -> bool:
+        """Whether it is read on another thread than that which works."""
+        working = step_watch().last_thread or threading.main_thread()
+        return not self._count_own_steps and reader.thread is not working
+
+    def _has_had_all_of_a_threads(self, reader: Reader) -> bool:
+        """Whether the loop has got the last batch that a thread fetched, and no gradients wait."""
+        is_latest = reader is self._trainer and self._is_latest(reader)
+        has_stepped = self._work.passes == self._work.passes_at_step
+        return reader.has_run_out and is_latest and has_stepped and reader.handover.is_complete()
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
