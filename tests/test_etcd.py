@@ -17,7 +17,7 @@ from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, w
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
-from test_two_masters import list_masters
+from test_two_masters import describe_copy, list_masters, set_flag, slices_within
 
 
 @pytest.fixture
@@ -544,5 +544,42 @@ def test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_b
 
 def test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches(job, etcd, corpus):
     list_masters(job, job.nodes["m1"]["address"])
+    assert all(slices_within(job, 2, job.workers, 40))
     check_epoch(job, corpus, 2)
-    assert etcd.value("/leader") == "m1"
+
+
+def test_replaced_workers_that_reach_only_a_standby_do_not_take_the_lead_there(job, etcd, corpus, tmp_path):
+    old, new = ["w1", "w2"], ["new-w1", "new-w2"]
+    for name, copy in zip(old, new, strict=True):
+        job.kill(name)
+        describe_copy(job, name, copy, name=name, dir=tmp_path / copy)
+        job.nodes[copy]["socket"] = str(tmp_path / copy / "worker.sock")
+        job.restart(copy)
+    assert_whole(job.epoch(2, ["w0", *new]), corpus)
+    leader = etcd.value("/leader")
+    for name in old:
+        set_flag(job, name, "--master", job.nodes["m2" if leader == "m1" else "m1"]["address"])
+        job.restart(name)
+    assert not any(slices_within(job, 2, old, 20))
+
+
+def test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_etcd(up, etcd):
+    cluster = up(1, "--masters", 2, "--etcd", etcd.url)
+    for epoch in range(30):  # etcd's revisions begin again, and must stay below what the standby has read.
+        cluster.epoch(epoch)
+    argv = ("status", cluster.nodes["m1"]["dir"], "--json")
+    wait_until(lambda: '"epoch":29' in reshuffle(*argv).stdout.replace(" ", ""), "it has a copy")
+    cluster.signal("m1", signal.SIGSTOP)
+    for name in (rest := ("m0", "r0", "s0", "w0")):
+        cluster.kill(name)
+    for name in ("m0", "w0"):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    etcd.wipe()
+    etcd.start()
+    for name in rest:
+        cluster.restart(name)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    cluster.signal("m1", signal.SIGCONT)
+    wait_until(lambda: not cluster.is_running("m1") or '"epoch":29' in etcd.value("/release"), "m1 has acted")
+    assert '"epoch":0' in etcd.value("/release")
