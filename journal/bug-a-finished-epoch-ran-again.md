@@ -17,7 +17,8 @@ Its scheduler was then an epoch ahead for good, and a mean over the pass divided
 At first this held only in a process's first epoch, since the pass before was taken for a later one. Found by reading the code.
 
 A tester of the fix found two more. `zero_with_two_groups_misses_waiting_batches`: ZeRO steps once for each group of parameters, which passed for steps on most batches. Now the batches that a step followed are counted.
-`dcp_mixes_the_ranks_states`: under `no_sync` only one rank's waiting gradients had overflowed, so the ranks' states differed. Gradients that accumulate are no longer asked, and nor are FSDP's shards.
+`dcp_mixes_the_ranks_states`: under `no_sync` only one rank's waiting gradients had overflowed, so the ranks' states differed. Gradients that accumulate are no longer asked, and of several ranks only DDP's.
+`fsdp_ranks_get_different_states`: a shard of zeros passed for dropped gradients. Now only a `.grad` of None does.
 
 **Cost.** If gradients are left at an epoch's end, they are read. Batches whose step a scaler skipped there are not tried again by a resume, just as an unbroken run would not.
 A loop with that habit which does step on the last epoch's gradients, after its checkpoint, misses them if it resumes from there, as in 0.1.0.
@@ -29,4 +30,5 @@ A loop with that habit which does step on the last epoch's gradients, after its 
 The end of a job's first epoch, in a loop that drops its last gradients only as the next begins. It has made the calls of one that clears them once before the loop and carries them on, whose batches would be missed.
 A loop that drops them only now and then, and did so the first time, is taken to do so always until it carries some on (`one_drop_becomes_a_habit`, found by a tester of the fix).
 Until then it has made the same calls. To wait for a second time would put the commoner loop's schedule an epoch ahead, where this misses less than a step.
+The habit is not seen with `zero_grad(set_to_none=False)`, nor an overflow in a sharded model, since values differ between ranks.
 Behind a prefetcher, a last batch that was passed over looks like one that is still held.

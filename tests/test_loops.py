@@ -871,11 +871,6 @@ def overflows_as_it_accumulates(loop):
     loop.model.weight.grad += torch.inf
 
 
-def overflows_in_a_shard(loop):
-    loop.model.weight._fsdp_flattened = True
-    keeps_gradients_that_overflowed(loop)
-
-
 def first_epoch_of_a_resume(dataset, *epochs):
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
     for epoch in epochs:
@@ -902,7 +897,7 @@ def test_an_epoch_is_over_if_its_last_batches_wait_for_no_step(dataset, epoch, e
     "epoch",
     [
         *(leaves_gradients, gathers_on_into_the_next_epoch, overflows_as_it_accumulates),
-        *(accumulates_out_of_sight, steps_on_two_groups_out_of_sight, overflows_in_a_shard),
+        *(accumulates_out_of_sight, steps_on_two_groups_out_of_sight),
     ],
 )
 def test_an_epoch_is_not_over_while_its_last_batches_may_wait_for_one(dataset, epoch):
@@ -914,10 +909,10 @@ def carries_gradients_on(loop):
         accumulating(loop, batch, number)
 
 
-def zeroes_them_after_a_fetch(loop):
+def drops_them_after_a_fetch(loop):
     for number, batch in enumerate(loop.loader):
         if not number:
-            loop.optimizer.zero_grad(set_to_none=False)
+            loop.optimizer.zero_grad()
         accumulating(loop, batch, number)
 
 
@@ -926,17 +921,27 @@ def carries_on_gradients_of_zero(loop):
     carries_gradients_on(loop)
 
 
+def carries_on_new_views_of_zeros(loop):
+    """As FSDP makes them, on a rank whose shard no batch has reached."""
+    for it in loop.model.parameters():
+        it.grad = None if it.grad is None else torch.zeros_like(it.grad)
+    carries_on_gradients_of_zero(loop)
+
+
 def steps_on_them_first(loop):
     loop.step()
     carries_gradients_on(loop)
 
 
-@pytest.mark.parametrize("epoch", [leaves_gradients, zeroes_them_after_a_fetch])
+@pytest.mark.parametrize("epoch", [leaves_gradients, drops_them_after_a_fetch])
 def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset, epoch):
     assert first_epoch_of_a_resume(dataset, epoch, epoch) == 2
 
 
-@pytest.mark.parametrize("epoch", [carries_gradients_on, carries_on_gradients_of_zero, steps_on_them_first])
+@pytest.mark.parametrize(
+    "epoch",
+    [carries_gradients_on, carries_on_gradients_of_zero, carries_on_new_views_of_zeros, steps_on_them_first],
+)
 def test_an_epoch_is_not_over_if_the_gradients_of_an_earlier_one_were_used(dataset, epoch):
     assert first_epoch_of_a_resume(dataset, epoch, epoch) == 1
     assert first_epoch_of_a_resume(dataset, epoch, epoch, leaves_gradients) == 2

@@ -445,7 +445,7 @@ class Readers:
         self._left = None
         were_dropped = gradients.were_dropped()
         # A loop that carries gradients on also drops those of a whole step, if a scaler skips it.
-        if were_dropped is not None and not (were_dropped and gradients.are_of_a_whole_step):
+        if not (were_dropped and gradients.are_of_a_whole_step):
             self.drops_gradients = were_dropped and self.drops_gradients is not False
         if were_dropped:
             reader.trained = reader.taken

@@ -11,6 +11,7 @@ from itertools import chain
 from typing import Any, NamedTuple, Protocol
 
 import torch
+import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
@@ -196,7 +197,7 @@ class FirstStep:
     def _gradients(self) -> set[tuple[int, int]]:
         """Which there are, and how often each has been written to."""
         gradients = (getattr(it, "grad", None) for it in self._parameters())
-        return _versions([it for it in gradients if it is not None])
+        return {(id(it), it._version) for it in gradients if it is not None}
 
 
 class UpdatesByHand:
@@ -250,11 +251,13 @@ class UpdatesByHand:
 @uncompiled
 def has_unsynchronized_gradients() -> bool:
     """Whether DDP's latest pass ran under `no_sync`, so that a step now would part the replicas."""
-    models = (
-        it for it in _referrers(DistributedDataParallel) if issubclass(type(it), DistributedDataParallel)
-    )
-    apart = (it for it in models if not vars(it).get("require_forward_param_sync", True))
+    apart = (it for it in _ddp_models() if not vars(it).get("require_forward_param_sync", True))
     return any(it.grad is not None for model in apart for it in model.parameters())
+
+
+def _ddp_models() -> list[Any]:
+    found = _referrers(DistributedDataParallel)
+    return [it for it in found if issubclass(type(it), DistributedDataParallel) and "reducer" in vars(it)]
 
 
 def _referrers(*kinds: type) -> list[Any]:
@@ -337,33 +340,22 @@ def last_gradients() -> list[Any] | None:
 
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
-    """False under FSDP, where a rank sees only its shards, and all must answer alike."""
-    groups = vars(last_optimizer())["param_groups"]
-    if any(hasattr(it, "_fsdp_flattened") for group in groups for it in group["params"]):
+    """False unless all ranks have the same gradients, since they must answer alike."""
+    if _is_recorded() or not any(_is_plain(it) and not it.isfinite().all() for it in gradients):
         return False
-    return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
+    ranks = dist.get_world_size() if dist.is_available() and dist.is_initialized() else 1
+    return ranks == 1 or any(it.process_group.size() == ranks for it in _ddp_models())
 
 
 class LeftGradients:
-    """Those that wait for a step as a pass ends."""
+    """Those that wait for a step as a pass ends. Their values say nothing, since each rank has its own."""
 
-    @uncompiled
     def __init__(self, are_of_a_whole_step: bool) -> None:
-        self.are_of_a_whole_step = are_of_a_whole_step
-        self._versions, self._steps = _versions(last_gradients() or []), count_steps()
+        self.are_of_a_whole_step, self._steps = are_of_a_whole_step, count_steps()
 
-    @uncompiled
-    def were_dropped(self) -> bool | None:
-        """Ask before the next backward pass. None if that does not show."""
-        if not self._versions or _is_recorded() or (gradients := last_gradients()) is None:
-            return None
-        if count_steps() != self._steps or self._versions & _versions(gradients):
-            return False
-        return all(_is_plain(it) and not it.any() for it in gradients)
-
-
-def _versions(gradients: list[Any]) -> set[tuple[int, int]]:
-    return {(id(it), it._version) for it in gradients}
+    def were_dropped(self) -> bool:
+        """Ask before the next backward pass."""
+        return count_steps() == self._steps and last_gradients() == []
 
 
 def last_optimizer() -> object:
