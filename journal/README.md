@@ -214,6 +214,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A node clung to a manifest or a scheme that was not its job's](bug-a-manifest-of-another-day.md)
 - [Nodes gave up for want of a manifest](bug-nodes-gave-up-for-a-manifest.md)
 - [`--manifest` passed the last corpus off as the next](bug-a-manifest-of-the-last-corpus.md)
+- [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
 - [A worker passed on the word of a master that had been replaced](bug-a-misled-worker.md)
 - [A new job began on an old manifest](bug-a-new-job-on-an-old-manifest.md)
 - [New credentials and a lost or old record](bug-new-credentials-and-an-old-record.md)

@@ -485,6 +485,25 @@ def test_a_manifest_left_in_the_line_does_not_pass_the_last_corpus_off_as_the_ne
         assert_refused_by_all(site.launch("ab", *flags, command=["true"]), "--manifest")
 
 
+@pytest.mark.parametrize("change", ["rewritten", "removed"])
+def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus, tmp_path, change):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    flags, key = ("--manifest", "manifest"), min(corpus)
+    train(machines := site.launch("ab", *flags), 0, corpus)
+    finish(machines)
+    file = tmp_path / "corpus" / key
+    file.write_bytes(bytes(len(corpus[key]))) if change == "rewritten" else file.unlink()
+    assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
+
+    # Neither new times nor a file that the manifest does not name, even of another kind, is a change.
+    file.write_bytes(corpus[key])
+    (tmp_path / "corpus/stray.jsonl").write_text("{}\n")
+    train(machines := site.launch("ab", *flags), 1, corpus)
+    finish(machines)
+    file.write_bytes(bytes(len(corpus[key])))
+    assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
+
+
 def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):
     train(machines := site.launch("a"), 0, corpus)
     finish(machines)

@@ -10,7 +10,7 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -63,6 +63,12 @@ pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> 
         index(&corpus.location, path, &corpus.index_options())?;
     }
     Ok(())
+}
+
+/// Holds the corpus to a manifest that the user has named.
+pub fn check_files(corpus: &CorpusSpec, given: &Manifest, strays: Strays) -> Result<(), CorpusError> {
+    let notes = corpus.default_manifest_path().with_added_extension("given");
+    with_progress(|progress| reshuffle_corpus::check_files(&corpus.location, given, strays, &notes, progress))
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other

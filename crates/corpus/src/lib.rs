@@ -37,7 +37,7 @@ mod staging;
 mod synthetic;
 
 pub use error::{Change, CorpusError};
-pub use index::{IndexOptions, index, remake, setting_aside, take_back};
+pub use index::{IndexOptions, Strays, check_files, index, remake, setting_aside, take_back};
 pub use location::{Location, default_manifest_path, default_staging_root, staging_path};
 pub use manifest::Manifest;
 pub use object_url::ObjectUrl;

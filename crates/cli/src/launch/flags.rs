@@ -26,7 +26,7 @@ pub struct LaunchFlags {
     pub corpus: Location,
     #[command(flatten)]
     pub selection: SelectionFlags,
-    /// A manifest made by `reshuffle index`, to take without a look at the corpus unless that has moved [default: index it]
+    /// A manifest made by `reshuffle index`, which saves hashing the corpus [default: index it]
     #[arg(long, value_name = "PATH")]
     pub manifest: Option<PathBuf>,
     /// A folder on a local disk, where the samples stay for the next launch [default: $TMPDIR/reshuffle-$UID]

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, Strays, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::{
@@ -354,7 +354,7 @@ impl Launch {
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_moved_corpus(&corpus, &manifest, earlier_jobs)?;
+                self.check_corpus_on_resume(&corpus, &manifest, earlier_jobs)?;
                 indexing::stage(&corpus, &manifest)?;
             }
             manifest
@@ -386,28 +386,33 @@ impl Launch {
     }
 
     /// A job that resumes may never read its corpus, and so would pass its samples off as those of any other.
-    fn check_moved_corpus(
+    fn check_corpus_on_resume(
         &self,
         corpus: &CorpusSpec,
         given: &Manifest,
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
-        let resumes =
-            |it: &&EarlierJob| self.args.job.resuming(Some(it.job.scheme)).spec(given).id() == it.job.id;
-        let places = earlier_jobs.iter().filter(resumes).filter_map(|it| it.origin.as_ref()?.corpus.clone());
-        let (places, here) = (Vec::from_iter(places), self.request().origin.corpus);
-        if places.is_empty() || here.is_some_and(|here| places.contains(&here)) {
+        let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
+        if resumed.is_empty() {
             return Ok(());
         }
-        let options = IndexOptions { refresh: true, has_begun: true, ..corpus.index_options() };
-        let path = corpus.default_manifest_path().with_added_extension("joining");
-        ensure!(
-            indexing::index(&corpus.location, &path, &options)?.digest() == given.digest(),
-            "{} is the manifest of another corpus than {}; drop --manifest, or give that corpus's",
-            given.path().display(),
-            corpus.location
-        );
-        Ok(())
+        // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
+        let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
+        let here = self.request().origin.corpus;
+        let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
+        let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
+        let check = || indexing::check_files(corpus, given, strays);
+        indexing::outlasting_outages(|| false, check).map_err(|error| match error {
+            CorpusError::Changed { name, change, .. } => anyhow!(
+                "{name} {change} after {} was made; undo that, or give the --manifest of the corpus as it is now",
+                given.path().display()
+            ),
+            error => error.into(),
+        })
+    }
+
+    fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
+        self.args.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
     }
 
     /// Keeps a copy of the manifest for the nodes.

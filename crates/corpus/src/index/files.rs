@@ -158,7 +158,7 @@ fn earlier_results(manifest: &Manifest, options: &IndexOptions) -> Result<ByPath
 }
 
 /// Finds the changes that show without reading any file. `files` is sorted by path.
-fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -> Result<(), CorpusError> {
+pub fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -> Result<(), CorpusError> {
     let is_listed = |path: &Vec<u8>| files.binary_search_by(|file| file.path.cmp(path)).is_ok();
     if let Some(path) = expected.keys().filter(|path| !is_listed(path)).min() {
         return Err(source.changed(path, Change::Removed));
@@ -175,7 +175,7 @@ fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -> Re
 }
 
 /// Splits the files into those whose earlier results still hold and those that must be read.
-fn reuse(
+pub fn reuse(
     files: Vec<File>,
     mut known: ByPath,
     context: impl Fn(&File) -> u64,
@@ -193,7 +193,7 @@ fn reuse(
 }
 
 /// Groups the files by how many may be read at once, which their need for memory decides.
-fn passes(source: &dyn Source, mut files: Vec<File>, selection: &Selection) -> Vec<(usize, Vec<File>)> {
+pub fn passes(source: &dyn Source, mut files: Vec<File>, selection: &Selection) -> Vec<(usize, Vec<File>)> {
     let staged =
         files.extract_if(.., |file| FileKind::of(&file.path, selection.format).is_staged()).collect();
     let mut passes = vec![(FILES_AT_ONCE, staged)];

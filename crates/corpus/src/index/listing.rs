@@ -151,9 +151,20 @@ impl Listing {
         selection: &Selection,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
+        Self::among(source, selection, meter, |_| true)
+    }
+
+    /// As if there were no files but those that are seen.
+    pub fn among(
+        source: &dyn Source,
+        selection: &Selection,
+        meter: &ProgressMeter,
+        is_seen: impl Fn(&File) -> bool,
+    ) -> Result<Self, CorpusError> {
         let (mut sieve, files) = (Sieve::new(selection)?, Mutex::new(Vec::new()));
         sieve.list(source, meter, &|file| files.lock().unwrap().push(file))?;
         let mut files = files.into_inner().unwrap();
+        files.retain(is_seen);
         files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
         // An empty object `a` and a folder marker `a/` are listed under one name.
         files.dedup_by(|a, b| a.path == b.path);

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod classes;
 mod files;
+mod given;
 mod held_out;
 mod indexed_file;
 mod listing;
@@ -17,6 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use given::{Strays, check_files};
 pub use options::IndexOptions;
 use reshuffle_folder::refuse_planted;
 

@@ -1,0 +1,15 @@
+# `--manifest` hid a change to the corpus
+
+**How it showed.** The files were rewritten in place, and `run --manifest F` was typed again. Trainers got the old bytes in every epoch, and the launch exited with 0. Found by a tester of the operator's tools.
+
+**Cause.** [The last fix](bug-a-manifest-of-the-last-corpus.md) looked only at a corpus that had moved. A job that resumes under `peers` may never read a byte of it.
+
+**Fix.** Whenever a job resumes, each machine with a sender lists the corpus and holds the manifest's files to it. A file that is gone or has another size is refused at once. One with other times is hashed,
+and noted in the cache if its samples are the same, so a copy is accepted and is read once. Files that the manifest does not name are passed over, unless the corpus has moved. This replaces the last fix's indexing.
+
+**Cost.** A listing at each resume, which waits out an outage of the store. A copy with new times is hashed at its first resume, unless the manifest was made of that copy. A new job reads no more than before.
+With `--senders 0` the corpus may be out of the launch's reach, and the manifest is the user's word.
+
+**Test.** `test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files` in `tests/test_run.py`.
+
+**Case.** `manifest_and_a_changed_corpus`.
