@@ -623,6 +623,21 @@ def test_a_shuffled_half_from_a_list_raises_in_the_first_pass(dataset):
     assert_one_pass(read(DataLoader(dataset, BATCH, sampler=MadeOnDemand(lambda: shuffled(SAMPLES)))), {})
 
 
+def test_a_shuffled_half_raises_where_batches_are_made_as_in_pytorch_2_4(dataset, monkeypatch):
+    def batches(self):
+        batch = []
+        for index in self.sampler:
+            batch.append(index)
+            if len(batch) == self.batch_size:
+                yield batch
+                batch = []
+        if batch:
+            yield batch
+
+    monkeypatch.setattr(BatchSampler, "__iter__", batches)
+    test_a_shuffled_half_from_a_list_raises_in_the_first_pass(dataset)
+
+
 def test_a_division_by_hand_raises_in_a_jobs_only_epoch(up):
     socket = up(1).socket("w0")
 

@@ -335,7 +335,10 @@ def _hinted_batches(iterator: Any, batch_size: int | None) -> int | None:
     frame = getattr(getattr(iterator, "_sampler_iter", None), "gi_frame", None)
     if frame is None or type(iterator._index_sampler) is not BatchSampler or iterator._num_workers:
         return None
-    left = operator.length_hint(frame.f_locals.get("sampler_iter"), -1)
+    # PyTorch 2.4 may give the iterator no name. The frame holds it, or from Python 3.11 on the generator.
+    held = (it for it in gc.get_referents(frame, iterator._sampler_iter) if isinstance(it, Iterator))
+    unnamed = next((it for it in held if it is not iterator._sampler_iter), None)
+    left = operator.length_hint(frame.f_locals.get("sampler_iter", unnamed), -1)
     return None if left < 0 else int(iterator._num_yielded) + 1 + math.ceil(left / (batch_size or 1))
 
 
