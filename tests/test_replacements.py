@@ -188,6 +188,21 @@ def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     assert_goes_on(cluster, "s0", corpus)
 
 
+@pytest.mark.parametrize("change", [add_a_file, change_a_file])
+def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    undo = change(corpus, tmp_path / "corpus")
+    restart(cluster, "m0")
+    await_a_wait_or_exit(cluster, "m0")
+    assert cluster.exit_status("m0") is None
+    # Now it has the manifest of the corpus as it was changed.
+    restart(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
 @pytest.mark.parametrize("name", ["s0", "m0"])
 def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus, folder, tmp_path, name):
     subprocess.run(["tar", "-C", tmp_path / "corpus", "-czf", shard := folder / "0.tar.gz", "."], check=True)

@@ -10,7 +10,9 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays};
+use reshuffle_corpus::{
+    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Rules, Selection, Strays,
+};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -119,6 +121,22 @@ pub fn try_to_remake(
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
     take_back(path, digest).map_or_else(|| index_for(corpus, path, digest), |manifest| Ok(Some(manifest)))
+}
+
+/// As [`remake`], but waits for a corpus that has changed to be put back.
+pub fn await_remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Manifest, CorpusError> {
+    let has_changed = || CorpusError::Unavailable {
+        name: corpus.location.to_string(),
+        cause: "it has changed since the job began, and must be put back".into(),
+    };
+    outlasting_outages(|| true, || try_to_remake(corpus, path, digest)?.ok_or_else(has_changed))
+}
+
+/// Whether it is only `--corpus-rules` that keeps the corpus from giving this digest.
+pub fn is_given_by_other_rules(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> bool {
+    let rules = if corpus.selection.rules == Rules::First { Rules::Current } else { Rules::First };
+    let corpus = CorpusSpec { selection: Selection { rules, ..corpus.selection.clone() }, ..corpus.clone() };
+    matches!(index_for(&corpus, &path.with_added_extension("other-rules"), digest), Ok(Some(_)))
 }
 
 fn index_for(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {

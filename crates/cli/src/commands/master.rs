@@ -12,7 +12,7 @@ use reshuffle_node::{
     Exit, Time,
     master::{Ledger, Master, MasterConfig, Standby},
 };
-use reshuffle_plan::Membership;
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_shell::{
     Network,
     ledger::{
@@ -108,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
         let has_one = Manifest::open(&manifest_path).is_ok();
         let can_guess = has_one && !vouches;
-        match (
+        let outcome = match (
             if can_guess {
                 index()
             } else {
@@ -124,6 +124,21 @@ pub fn run(args: Args) -> Result<()> {
                 indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
             }
             (outcome, _) => outcome,
+        };
+        let is_meant = |it: &&JobSpec| {
+            vouches
+                && is_the_jobs_corpus
+                && args.launch.is_none()
+                && (it.seed, it.spare) == (job.seed, job.spare)
+        };
+        match (&outcome, recorded.as_ref().filter(is_meant)) {
+            (Ok(manifest), _) if is_recorded(manifest) => outcome,
+            (Ok(_) | Err(CorpusError::Changed { .. }), Some(job))
+                if !indexing::is_given_by_other_rules(&corpus, &manifest_path, job.corpus) =>
+            {
+                indexing::await_remake(&corpus, &manifest_path, job.corpus)
+            }
+            _ => outcome,
         }
     };
     let opened =

@@ -98,14 +98,11 @@ fn restart_with(
     is_the_jobs: bool,
     error: Error,
 ) -> Error {
-    let remake = || match indexing::try_to_remake(corpus, path, digest) {
-        Ok(None) if is_the_jobs => Err(CorpusError::Unavailable {
-            name: corpus.location.to_string(),
-            cause: "it has changed since the job began, and must be put back".into(),
-        }),
-        outcome => outcome,
+    let remade = match is_the_jobs {
+        true => indexing::await_remake(corpus, path, digest).map(Some),
+        false => indexing::outlasting_outages(|| false, || indexing::try_to_remake(corpus, path, digest)),
     };
-    match indexing::outlasting_outages(|| is_the_jobs, remake) {
+    match remade {
         Ok(Some(_)) => {
             tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
             anyhow!("cannot start again: {}; restart this sender", host::restart())
