@@ -498,6 +498,19 @@ def test_etcd_with_a_password(up, etcd, corpus, tmp_path, monkeypatch):
     assert "hunter2" not in log_of(cluster, "m0") + (cluster.run / "cluster.json").read_text()
 
 
+def test_a_job_with_a_password_goes_on_while_etcd_asks_for_none(up, etcd, corpus, monkeypatch):
+    etcd.ctl("user", "add", "root:hunter2")
+    etcd.ctl("auth", "enable")
+    monkeypatch.setenv("ETCDCTL_USER", "root:hunter2")
+    cluster = up(2, "--etcd", etcd.url)
+    check_epoch(cluster, corpus, 0)
+    etcd.ctl("auth", "disable")
+    check_epoch(cluster, corpus, 1)
+    monkeypatch.delenv("ETCDCTL_USER")
+    etcd.ctl("auth", "enable")
+    check_epoch(cluster, corpus, 2)
+
+
 def test_etcd_with_mutual_tls(up, corpus, tmp_path, monkeypatch):
     certificate, key = tmp_path / "etcd.pem", tmp_path / "etcd.key"
     authority = trustme.CA()

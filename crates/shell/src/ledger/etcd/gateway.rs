@@ -117,7 +117,10 @@ impl Gateway {
                 outcome => return outcome,
             }
         }
-        let answer = self.post(member, "auth/authenticate", login, None, timeout)?;
+        let answer = match self.post(member, "auth/authenticate", login, None, timeout) {
+            Err(Failure::Other(line)) if line.contains("authentication is not enabled") => Value::Null,
+            outcome => outcome?,
+        };
         let fresh = answer["token"].as_str();
         *token() = fresh.map(str::to_owned);
         self.post(member, method, request, fresh, timeout)
