@@ -230,6 +230,16 @@ def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not
     assert any("/epochs/" in key for key in etcd.list_keys())
 
 
+@pytest.mark.parametrize("senders", [1, 2])
+def test_new_machines_take_the_scheme_from_etcd_after_a_change_of_transport(site, corpus, etcd, senders):
+    flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--senders", senders]
+    train(machines := site.launch("ab", *flags, "--transport", "relay"), 0, corpus)
+    spec = machines[0].status()["spec"]
+    finish(machines)
+    train(machines := site.launch("cd", *flags, "--transport", "peers"), 1, corpus)
+    assert machines[0].status()["spec"] == spec
+
+
 def assert_the_next_experiment_runs(site, hosts, *flags):
     machines = site.launch(hosts, *flags, "--seed", 7, "--launch-timeout", "15s", command=["true"])
     assert [machine.exit_code() for machine in machines] == [0] * len(hosts)

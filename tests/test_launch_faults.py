@@ -390,6 +390,21 @@ def test_a_machine_whose_disk_is_full_says_so_and_gives_up(site, tmp_path):
     assert_refused_by_all([full], "waiting for room on the disk")
 
 
+@pytest.mark.usefixtures("corpus")
+def test_the_next_experiment_gets_the_room_of_the_last_on_a_full_disk(site, tmp_path):
+    (tmp_path / "a").mkdir()
+    write_corpus(tmp_path / "next", samples=400)
+    script = (
+        'mount -t tmpfs -o size=32m,mode=755 none a && "$@" && (cat /dev/zero >> a/run-0/logs/w0.log; true) '
+        '&& RESHUFFLE_CORPUS=next exec "$@"'
+    )
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    command = [sys.executable, "-c", "import reshuffle; reshuffle.connect().epoch(0)"]
+    machine = site.start("a", prefix=prefix, command=command)
+    assert machine.exit_code() == 0
+    assert "replacing the data of an earlier job" in machine.log.read_text()
+
+
 def test_a_launch_that_is_typed_while_the_last_one_stops_gets_a_head(site, corpus):
     def launch(hosts):
         return [site.start(host, NNODES=2, PET_RDZV_BACKEND="c10d") for host in hosts]

@@ -88,6 +88,15 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))
 
 
+def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site, saved):
+    index = ["reshuffle", "index", "corpus", "--manifest", "manifest", *FIRST_RULES]
+    subprocess.run(index, cwd=site.folder, check=True)
+    (site.folder / "corpus").rename(site.folder / "on the far side")
+    flags = ("--senders", 0, "--manifest", "manifest")
+    assert_refused_by_all(site.launch(MACHINES, *flags, "--seed", 99, command=["true"]), "does not exist")
+    assert keys_on(site.launch(MACHINES, *flags), EPOCH) == saved["run"]
+
+
 def test_a_launch_that_has_begun_keeps_the_first_release_out_of_its_folder(site, saved):
     """0.1.0 refuses a folder that lacks this file. It would delete a job whose corpus it reads otherwise."""
 

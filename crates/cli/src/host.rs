@@ -26,19 +26,20 @@ const RETRY_FULL_DISK_EVERY: Duration = Duration::from_secs(1);
 /// Calls `create` until it no longer fails for want of space. A disk can be too full even for a folder or an
 /// empty file. Until it has those, a node has only its log.
 pub fn retry_while_disk_is_full<T>(mut create: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let is_full = |error: &anyhow::Error| {
-        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
-        causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
-    };
     let mut outcome = create();
-    if outcome.as_ref().is_err_and(is_full) {
+    if outcome.as_ref().is_err_and(is_of_a_full_disk) {
         tracing::warn!("the disk is too full to set up this node's folder; make room, and it will go on");
     }
-    while outcome.as_ref().is_err_and(is_full) {
+    while outcome.as_ref().is_err_and(is_of_a_full_disk) {
         thread::sleep(RETRY_FULL_DISK_EVERY);
         outcome = create();
     }
     outcome
+}
+
+pub fn is_of_a_full_disk(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 /// Retries for two seconds while `attempt` finds its resource busy. A node that was killed a moment ago may

@@ -91,10 +91,13 @@ impl Launch {
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
-        let outcome = self.await_start(&mut meeting).and_then(|start| {
+        let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
             let record = self.record_of(&start);
             self.folder.begin(&record, self.args.launch_timeout)?;
             recorded = Some(record);
+            if let Some(manifest) = unkept {
+                self.keep(&manifest)?;
+            }
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();

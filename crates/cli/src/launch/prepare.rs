@@ -35,7 +35,7 @@ use crate::{
     advice::Adviser,
     cluster::claim_port,
     corpus::{CorpusSpec, describe_validation},
-    indexing, logging,
+    host, indexing, logging,
     units::show_bytes,
 };
 
@@ -50,6 +50,9 @@ struct Findings {
     stranger: Stranger,
     indexing: Option<JoinHandle<Result<Manifest>>>,
     manifest: Option<Manifest>,
+    has_tried_to_keep: bool,
+    /// The manifest, if the folder had no room for its copy.
+    unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
     /// The disks of which the user has heard what the forecast says.
@@ -65,7 +68,8 @@ enum Progress {
 
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
-    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<Start> {
+    /// Also returns a manifest that has yet to be [kept](Self::keep).
+    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<(Start, Option<Manifest>)> {
         let mut found = Findings::default();
         let start = self.await_the_others(meeting, &mut found)?;
         self.check(&start, &found, meeting.head.is_some())?;
@@ -94,7 +98,7 @@ impl Launch {
                 || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
-        Ok(start)
+        Ok((start, found.unkept))
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
@@ -201,8 +205,7 @@ impl Launch {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
         let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
-        let is_new = found.manifest.is_none();
-        if is_new && found.indexing.is_none() {
+        if found.manifest.is_none() && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
             let earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
             let index = move || launch.index(&roles, &earlier_jobs);
@@ -218,6 +221,22 @@ impl Launch {
             let spec = self.args.job.resuming(recorded).spec(manifest);
             Job { id: spec.id(), scheme: spec.scheme }
         };
+        // New machines remember no scheme, and the default may have changed with the transport.
+        if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
+            && let Some((_, etcd)) = self.args.named_in_etcd()?
+        {
+            match etcd.at_any_member(Etcd::record) {
+                Ok(record) => earlier_jobs.extend(record.map(|record| EarlierJob {
+                    job: Job { id: record.state.spec.id(), scheme: record.state.spec.scheme },
+                    origin: None,
+                    machines: *machines,
+                })),
+                Err(line) if roles.has_first_master() => {
+                    return Ok(Progress::Awaits(format!("etcd; {line}")));
+                }
+                Err(_) => {}
+            }
+        }
         let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
         // Only the head's own machine knows that the others' votes are real.
         let is_outvoted = own.is_some_and(|own| own.job != job && request.may_mean(under, &own));
@@ -235,8 +254,13 @@ impl Launch {
             }
             found.advised_on.clone_from(disks);
         }
-        if is_new {
-            self.keep(manifest)?;
+        if !found.has_tried_to_keep {
+            found.has_tried_to_keep = true;
+            match self.keep(manifest) {
+                // The last job's samples may take the room, and go only once the launch starts.
+                Err(error) if host::is_of_a_full_disk(&error) => found.unkept = Some(manifest.clone()),
+                outcome => outcome?,
+            }
         }
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
@@ -346,7 +370,13 @@ impl Launch {
         }
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
-            indexing::check_given(&corpus, &path)?;
+            match indexing::check_given(&corpus, &path) {
+                // Its rules cannot be tried on a corpus that is out of reach, and a job must be able to go on.
+                Err(CorpusError::NoCorpus { .. })
+                    if Manifest::open(&path)
+                        .is_ok_and(|given| earlier_jobs.iter().any(|it| self.resumes(it, &given))) => {}
+                outcome => outcome?,
+            }
             // A sender that has a manifest would wait for the folder to come back.
             if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
                 ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
@@ -416,7 +446,7 @@ impl Launch {
     }
 
     /// Keeps a copy of the manifest for the nodes.
-    fn keep(&self, manifest: &Manifest) -> Result<()> {
+    pub(super) fn keep(&self, manifest: &Manifest) -> Result<()> {
         self.folder.keep_manifest(&self.manifest_path())?;
         let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
         ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
