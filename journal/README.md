@@ -215,6 +215,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Nodes gave up for want of a manifest](bug-nodes-gave-up-for-a-manifest.md)
 - [`--manifest` passed the last corpus off as the next](bug-a-manifest-of-the-last-corpus.md)
 - [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
+- [A flipped bit on a control link stalled a job](bug-a-flipped-bit-stalled-a-job.md)
 - [Three right launches were refused as they prepared](bug-three-launches-were-refused-as-they-prepared.md)
 - [`etcdctl auth disable` stalled a job](bug-auth-disable-stalled-a-job.md)
 - [A master with no manifest exited while a file was changed](bug-a-master-with-no-manifest-exited-on-a-changed-file.md)
