@@ -139,6 +139,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
+- [A state was refused after a thread's whole pass](bug-a-threads-pass-was-refused.md)
 - [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
 - [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
@@ -233,6 +234,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A relay of the job before inflated the figures](bug-a-leftover-relay-inflated-the-figures.md)
 - [A blank master was taken for a new job's with a typo](bug-a-blank-master-was-taken-for-a-typo.md)
 - [A master and a worker on old disks served the past](bug-a-restored-head-served-the-past.md)
+- [Masters on slow disks were never elected](bug-slow-masters-were-never-elected.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 
 ### Security
@@ -265,6 +267,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two jobs met at one port](bug-jobs-met-at-one-port.md)
 - [An earlier launch went on beside the new one](bug-an-earlier-launch-went-on.md)
 - [A machine that could never go on held the next launch up](bug-a-leftover-held-a-launch-up.md)
+- [A machine came back without its master](bug-a-returning-machine-had-no-master.md)
+- [A successor revived an earlier launch](bug-a-successor-revived-an-earlier-launch.md)
 - [Machines without a vote ruled an earlier launch out](bug-machines-without-a-vote-ruled-a-launch-out.md)
 - [The head of a launch was believed](bug-the-head-was-believed.md)
 - [Launches waited for ever](bug-launches-waited-for-ever.md)

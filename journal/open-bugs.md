@@ -15,8 +15,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
 | `test_a_resumed_loop_may_count_down_from_the_loaders_length` | The same call [may be for a schedule](bug-a-last-step-never-came.md#still-open), which needs a whole epoch's length. |
-| `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
-| `test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over` | The counts are [those of a loop whose thread still holds a batch](bug-batches-fetched-ahead.md). No fix has been tried. |
+| `test_a_jobs_first_epoch_is_over_if_the_next_will_begin_by_dropping_its_gradients` | At its first checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
+| `test_a_state_is_given_after_a_threads_pass_of_copies_in_futures` | The counts are [those of a loop whose thread still holds a batch](bug-a-threads-pass-was-refused.md#still-open), and nothing else shows. |
 | `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). No fix is possible. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
@@ -40,18 +40,15 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
-| `restarted_workers_elect_a_master_whose_every_save_outlasts_their_patience` | Found by a tester of the core (`slow_master_never_leads`). A master is silent while it saves, so its workers leave, and [what cleared them](bug-quorums-that-had-forgotten.md) ends with their links. It then needs another term. No fix has been tried: heartbeats from a thread of their own are left to try. |
 | `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
-| `test_a_survivor_passes_over_the_folder_of_an_elastic_trial_that_stayed_alone` | The trial's folder [looks like that of a job which began on one machine](bug-run-took-another-jobs-folder.md). |
-| `test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_two` | The job's folder [looks like that of a machine which was tried alone](bug-run-took-another-jobs-folder.md). |
-| `test_a_survivor_passes_over_the_folder_in_which_the_first_release_tried_it_alone` | 0.1.0's note [does not say that its line allowed one machine](bug-run-took-another-jobs-folder.md). To go by its members is left to try. |
-| `test_up_takes_fewer_workers_though_its_master_and_one_of_them_have_lost_their_folders` | The workers that have the record [are not most of the blank master's members](bug-a-failed-start-undid-a-change.md). |
-| `test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out`, `test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_began` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
+| `test_no_machine_takes_the_place_of_one_that_has_moved_though_the_master_has_lost_its_record` | [Only the master's record says that it has moved](bug-a-successor-revived-an-earlier-launch.md). |
+| `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
+| `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 
 ## A worker, its disk and the corpus
 

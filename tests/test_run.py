@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import free_port, is_running, wait_until, write_corpus
+from cluster import free_port, is_running, start_time, wait_until, write_corpus
 from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 
@@ -51,11 +51,14 @@ def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits,
     )
     wait_until((tmp_path / "a/run-0/master/job.json").exists, "the master is up")
     nodes = wait_until(lambda: "keep-command" in (found := machines[0].nodes()) and found, "all nodes run")
+    # By the end, the dead master's id may be another test's.
+    started = {pid: start_time(pid) for pid in nodes.values()}
+    assert all(started.values())
     os.kill(nodes["master"], signal.SIGKILL)
 
     assert [machine.exit_code() for machine in machines] == [0, 0]
     assert float(re.search(r"accuracy ([\d.]+)", machines[0].log.read_text())[1]) > 0.9
-    assert not any(map(is_running, nodes.values()))
+    assert not any(is_running(pid) and start_time(pid) == at for pid, at in started.items())
     assert "a master took over in term 2" in (tmp_path / "report.html").read_text()
     status = machines[0].status()
     assert status["link"]["peers"] is not None
@@ -367,6 +370,44 @@ def test_a_job_that_has_shrunk_to_one_machine_keeps_its_folder_after_a_trial_on_
     train(trial := site.launch("bc"), 0, corpus)
     finish(job + trial)
     assert train(site.launch("bd"), 2, corpus)[0] == "w1"
+
+
+def test_a_survivor_passes_over_a_trials_folder_that_has_a_lower_number(site, corpus):
+    train(other := site.launch("b", "--seed", 1), 0, corpus)
+    site.new_port()
+    train(job := site.launch("ab"), 0, corpus)
+    finish(other)
+    site.new_port()
+    train(trial := site.launch("b"), 0, corpus)
+    finish(job + trial)
+    assert train(site.launch("bc"), 1, corpus) == ["w1", "w0"]
+
+
+def test_a_job_that_was_launched_again_beside_a_leftover_keeps_its_new_folder(site, corpus):
+    head, leftover = first = site.launch("ab")
+    train(first, 0, corpus)
+    leftover.signal_all(signal.SIGSTOP)
+    head.cut_power()
+    train(second := site.launch("ab"), 1, corpus)
+    finish(second)
+    leftover.cut_power()
+    site.launch("ab")[1].await_line(f"logs are in {leftover.dir}/run-1")
+
+
+@pytest.mark.parametrize("others_epoch", [0, 2])
+def test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their_slices_differ(
+    site, corpus, others_epoch
+):
+    train(first := site.launch("ab"), 1, corpus)
+    site.new_port()
+    train(second := site.launch("b"), others_epoch, corpus)
+    finish(first + second)
+    if others_epoch == 0:
+        assert train(site.launch("b"), 3, corpus) == ["w1"]
+    else:
+        assert_refused_by_all(site.launch("b", command=["true"]), "hold separate launches of this job")
+        shutil.rmtree(second[0].dir / "run-0")
+        assert train(site.launch("b"), 3, corpus) == ["w0"]
 
 
 def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):

@@ -4,7 +4,10 @@
 use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
 use reshuffle_plan::JobId;
-use reshuffle_shell::{operator, security::Security};
+use reshuffle_shell::{
+    operator,
+    security::{Security, SecurityError},
+};
 use reshuffle_wire::{
     control::{LaunchId, Order, ToMaster},
     status::LaunchReport,
@@ -16,6 +19,18 @@ pub const ASK_WITHIN: Duration = Duration::from_secs(5);
 /// Each question costs a master a handshake, and all machines may be asking.
 const PAUSE_FOR_EACH_MACHINE: Duration = Duration::from_millis(4);
 
+/// What a machine says of itself as it calls.
+#[derive(Clone, Copy, PartialEq)]
+pub enum News {
+    None,
+    /// Its command has ended for good.
+    HasEnded,
+    /// It goes on in a later launch, if the master misses its worker.
+    HasMoved,
+    /// It has had this name in the launch, and is in no later one.
+    IsBack,
+}
+
 /// What comes of a call to the address of one of a launch's masters.
 pub enum Reply {
     Report(Box<LaunchReport>),
@@ -23,6 +38,8 @@ pub enum Reply {
     Mute,
     /// The machine answers that nothing listens there, or has a master of another launch.
     Gone,
+    /// What listens there has other credentials. It may be of any job.
+    Locked,
     Unknown,
 }
 
@@ -41,16 +58,20 @@ pub fn call(
     masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
     worker: &str,
-    has_ended: bool,
+    news: News,
     security: &Security,
 ) -> Vec<Reply> {
-    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended };
+    let has_ended = news == News::HasEnded;
+    let has_moved = matches!(news, News::HasMoved | News::IsBack).then_some(news == News::HasMoved);
+    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended, has_moved };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
-    let replies = answers.into_iter().map(|answer| match answer.map_err(|error| error.kind()) {
+    let replies = answers.into_iter().map(|answer| match answer {
         Ok(Order::Launch(report)) if (report.job, report.launch) == (job, launch) => Reply::Report(report),
-        Ok(Order::Launch(_)) | Err(ErrorKind::ConnectionRefused) => Reply::Gone,
-        Err(ErrorKind::WouldBlock) => Reply::Mute,
+        Ok(Order::Launch(_)) => Reply::Gone,
+        Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reply::Gone,
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Reply::Mute,
+        Err(error) if SecurityError::within(&error).is_some() => Reply::Locked,
         _ => Reply::Unknown,
     });
     replies.collect()
@@ -67,13 +88,13 @@ impl LastLaunch {
     }
 
     /// The reports of those that answer.
-    pub fn ask_masters(&self, security: &Security, has_ended: bool) -> Vec<LaunchReport> {
-        self.call_masters(security, has_ended).iter().filter_map(Reply::report).cloned().collect()
+    pub fn ask_masters(&self, security: &Security, news: News) -> Vec<LaunchReport> {
+        self.call_masters(security, news).iter().filter_map(Reply::report).cloned().collect()
     }
 
     /// One reply for each master.
-    pub fn call_masters(&self, security: &Security, has_ended: bool) -> Vec<Reply> {
-        call(&self.masters, (self.job.id, self.id), &self.worker, has_ended, security)
+    pub fn call_masters(&self, security: &Security, news: News) -> Vec<Reply> {
+        call(&self.masters, (self.job.id, self.id), &self.worker, news, security)
     }
 
     /// Has the launch end itself, which takes the operator's credentials.
