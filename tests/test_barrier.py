@@ -182,6 +182,27 @@ list(part)
 """
 
 
+def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container(up, disks, tmp_path):
+    cluster = up(3, environment=disks.environment)
+    socket, link = cluster.socket("w0"), tmp_path / "link"
+    link.symlink_to(socket)
+    cluster.nodes["w0"]["socket"] = str(link)
+    go_back_during_a_release(cluster, disks, ["w0"])
+    link.unlink()
+    argv = ["unshare", "--map-current-user", "--net", sys.executable, "-c", PAUSED_RANK, socket]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow:
+        try:
+            assert slow.stdout.readline()
+            slow.send_signal(signal.SIGSTOP)
+            wipe(cluster, "w0")
+            new, part = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2), None
+            with contextlib.suppress(reshuffle.Timeout):
+                part = new.epoch(1, 30)
+            assert part is None
+        finally:
+            slow.kill()
+
+
 @pytest.mark.parametrize("comes_back", [True, False])
 def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused(up, disks, tmp_path, comes_back):
     cluster = up(3, environment=disks.environment)

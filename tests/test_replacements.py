@@ -1,5 +1,6 @@
 """A manifest or a scheme that a node has come by on its own gives way to the job's."""
 
+import fcntl
 import shutil
 import subprocess
 from pathlib import Path
@@ -216,6 +217,84 @@ def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus,
     await_a_wait_or_exit(cluster, name)
     shard.write_bytes(whole)
     assert_goes_on(cluster, name, samples)
+
+
+def test_a_sender_with_no_manifest_refuses_another_selection_in_mid_job(up, corpus, tmp_path):
+    (tmp_path / "corpus/a.tmp").write_bytes(b"left out")
+    cluster = up(3, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    argv = cluster.nodes["s0"]["argv"]
+    argv[:] = [word for word in argv if not word.startswith("--exclude") and word != "*.tmp"]
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    restart(cluster, "s0")
+    await_a_wait_or_exit(cluster, "s0")
+    assert cluster.exit_status("s0") == 2
+
+
+def test_a_sender_takes_the_manifest_that_another_node_puts_back(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    jobs = Path(shutil.copy(flag(cluster, "s0", "--manifest"), tmp_path / "the job's"))
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "s0", "--manifest", manifest := index(tmp_path))
+    with open(f"{manifest}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        restart(cluster, "s0")
+        wait_until(lambda: "waiting for another process" in cluster.log.read_text(), "s0 wants the lock")
+        jobs.rename(manifest)
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_that_waits_for_the_corpus_serves_the_next_job(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "s0", "--manifest", tmp_path / "the sender's")
+    restart(cluster, "s0")
+    await_a_wait_or_exit(cluster, "s0")
+    others = [name for name in cluster.nodes if name != "s0"]
+    for name in others:
+        cluster.kill(name)
+    for name in ["m0", *cluster.workers]:
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    set_flag(cluster, "m0", "--manifest", index(tmp_path))
+    for name in others:
+        cluster.restart(name)
+    assert_whole(cluster.epoch(0), corpus | {"stray": b"stray"})
+
+
+def reboot_the_head_before_the_mount(up, tmp_path, *names):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    (tmp_path / "corpus").rename(tmp_path / "away")
+    for name in ("m0", "s0"):
+        cluster.kill(name)
+        set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
+
+    def start(name):
+        waits = cluster.log.read_text().count("waiting for the corpus")
+        cluster.restart(name)
+        wait_until(
+            lambda: (
+                cluster.log.read_text().count("waiting for the corpus") > waits or cluster.exit_status(name)
+            ),
+            f"{name} has missed the corpus",
+        )
+        assert cluster.exit_status(name) is None
+
+    for name in names:
+        start(name)
+    return cluster
+
+
+def test_a_sender_with_no_manifest_waits_for_a_mount_beside_a_master_that_does(up, corpus, tmp_path):
+    cluster = reboot_the_head_before_the_mount(up, tmp_path, "m0", "s0")
+    (tmp_path / "away").rename(tmp_path / "corpus")
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs(up, tmp_path):
+    reboot_the_head_before_the_mount(up, tmp_path, "s0")
 
 
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):

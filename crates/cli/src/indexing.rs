@@ -1,7 +1,6 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
-    cell::LazyCell,
     io::{IsTerminal, stderr},
     path::Path,
     sync::Mutex,
@@ -24,15 +23,15 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
 /// or damaged is bad input, unless `is_known` to be a job's.
 pub fn outlasting_outages<T>(
-    is_known: impl Fn() -> bool,
+    mut is_known: impl FnMut() -> bool,
     attempt: impl Fn() -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let (is_known, mut last_line) = (LazyCell::new(is_known), String::new());
+    let mut last_line = String::new();
     loop {
         let began = Instant::now();
         let line = match attempt() {
             Err(error) if error.is_transient() => error.to_string(),
-            Err(error) if error.is_of_a_partial_copy() && *is_known => error.to_string(),
+            Err(error) if error.is_of_a_partial_copy() && is_known() => error.to_string(),
             outcome => return outcome,
         };
         if line != last_line {
@@ -135,8 +134,11 @@ pub fn await_remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Resul
 /// Whether it is only `--corpus-rules` that keeps the corpus from giving this digest.
 pub fn is_given_by_other_rules(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> bool {
     let rules = if corpus.selection.rules == Rules::First { Rules::Current } else { Rules::First };
-    let corpus = CorpusSpec { selection: Selection { rules, ..corpus.selection.clone() }, ..corpus.clone() };
-    matches!(index_for(&corpus, &path.with_added_extension("other-rules"), digest), Ok(Some(_)))
+    let selection = Selection { rules, ..corpus.selection.clone() };
+    let options = IndexOptions { selection, refresh: true, has_begun: true, staging: None };
+    // This manifest stays, so that to ask again costs only a listing.
+    index(&corpus.location, &path.with_added_extension("other-rules"), &options)
+        .is_ok_and(|it| it.digest() == digest)
 }
 
 fn index_for(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {

@@ -18,7 +18,7 @@ use crate::{
     election::{Poll, RollCall, Standing, Voided, Voter},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
-    status::{LaunchReport, Status},
+    status::{CorpusPaths, LaunchReport, Status},
     version,
 };
 pub use crate::{
@@ -362,9 +362,9 @@ pub enum Order {
     OtherCorpus {
         corpus: [u8; 32],
         line: String,
-        /// Where the job's corpus lies, once an epoch of it has been released.
+        /// Where the job's corpus lies and how it is selected, once an epoch of it has been released.
         #[serde(default)]
-        location: Option<String>,
+        paths: Option<CorpusPaths>,
     },
 }
 

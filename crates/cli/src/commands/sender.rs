@@ -1,4 +1,11 @@
-use std::{num::NonZeroU16, path::Path, time::Duration};
+use std::{
+    env,
+    io::{self, ErrorKind},
+    num::NonZeroU16,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Error, Result, anyhow};
 use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
@@ -13,6 +20,9 @@ use super::node;
 use crate::{corpus::CorpusSpec, flags, host, indexing};
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const CALL_AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// Tells a sender that starts again that its manifest is only what it made of the corpus as it found it.
+const HAD_NO_MANIFEST: &str = "_RESHUFFLE_HAD_NO_MANIFEST";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,10 +52,16 @@ pub fn run(args: Args) -> Result<()> {
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let at_hand = Manifest::open(&path);
-    let had_none = at_hand.is_err();
+    let had_none = at_hand.is_err() || env::var_os(HAD_NO_MANIFEST).is_some();
     let manifest = at_hand.or_else(|_| {
-        let has_begun = || job_has_begun(&masters, network.security());
-        indexing::outlasting_outages(has_begun, || indexing::index_to_join(&corpus, &path))
+        let mut heard = Heard::NoJob;
+        let may_have_begun = || {
+            if heard != Heard::JobHasBegun {
+                heard = ask_about_the_job(&masters, network.security()).unwrap_or(heard);
+            }
+            heard != Heard::NoJob
+        };
+        indexing::outlasting_outages(may_have_begun, || indexing::index_to_join(&corpus, &path))
     })?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
@@ -61,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
             tracing::warn!("{error}");
         }
         Err(error @ CorpusError::BadManifest { .. }) => {
-            return Err(restart_with(manifest.digest(), &corpus, &path, true, error.into()));
+            return Err(mend_manifest(manifest.digest(), &corpus, &path, error.into()));
         }
         outcome => outcome?,
     }
@@ -74,43 +90,84 @@ pub fn run(args: Args) -> Result<()> {
         SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool));
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
+        Some(digest) if digest == own_digest => mend_manifest(digest, &corpus, &path, error),
         Some(digest) => {
-            let is_the_jobs = digest == own_digest
-                || had_none && sender.jobs_location() == Some(&corpus.location.to_string());
-            restart_with(digest, &corpus, &path, is_the_jobs, error)
+            let is_the_jobs = had_none
+                && sender.jobs_paths().is_some_and(|it| {
+                    it.location == corpus.location.to_string() && corpus.check_against(it).is_ok()
+                });
+            change_manifest(digest, &corpus, &path, is_the_jobs, error)
         }
         None => error,
     })
 }
 
-fn job_has_begun(masters: &[String], security: &Security) -> bool {
-    let question = ToMaster::AskStanding { voided: None, follows: None, worker: None };
-    let answers = operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN);
-    answers.iter().any(|answer| matches!(answer, Ok(Order::Standing(it)) if it.progress.serial > 0))
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Heard {
+    NoJob,
+    /// A master takes the call and does not answer, as it does while it waits for the corpus itself.
+    Silence,
+    JobHasBegun,
 }
 
-/// A manifest is no state: it can be made again. If the corpus does not give that one, this waits for it to be put
-/// back if it `is_the_jobs`, and otherwise returns `error`.
-fn restart_with(
+/// Absent if no master takes the call.
+fn ask_about_the_job(masters: &[String], security: &Security) -> Option<Heard> {
+    use ErrorKind::{ConnectionReset, UnexpectedEof, WouldBlock};
+    let question = ToMaster::AskStanding { voided: None, follows: None, worker: None };
+    let heard = |answer: io::Result<Order>| match answer {
+        Ok(Order::Standing(it)) if it.progress.serial > 0 => Some(Heard::JobHasBegun),
+        Ok(_) => Some(Heard::NoJob),
+        Err(error) => {
+            matches!(error.kind(), WouldBlock | UnexpectedEof | ConnectionReset).then_some(Heard::Silence)
+        }
+    };
+    operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN).into_iter().filter_map(heard).max()
+}
+
+/// A manifest is no state: one that is damaged can be made again, once the corpus is as it was.
+fn mend_manifest(digest: [u8; 32], corpus: &CorpusSpec, path: &Path, error: Error) -> Error {
+    match indexing::await_remake(corpus, path, digest) {
+        Ok(_) => start_again(&error),
+        Err(cause) => {
+            tracing::warn!("cannot index again: {cause}");
+            error
+        }
+    }
+}
+
+/// Starts again with the job's manifest, or returns `error` if the corpus does not give that. One that `is_the_jobs`
+/// may be put back, or the next job may begin on it, so then this starts again anyway, to ask the master anew.
+fn change_manifest(
     digest: [u8; 32],
     corpus: &CorpusSpec,
     path: &Path,
     is_the_jobs: bool,
     error: Error,
 ) -> Error {
-    let remade = match is_the_jobs {
-        true => indexing::await_remake(corpus, path, digest).map(Some),
-        false => indexing::outlasting_outages(|| false, || indexing::try_to_remake(corpus, path, digest)),
-    };
-    match remade {
-        Ok(Some(_)) => {
-            tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
-            anyhow!("cannot start again: {}; restart this sender", host::restart())
-        }
-        Ok(None) => error,
+    let began = Instant::now();
+    let remake = || indexing::try_to_remake(corpus, path, digest);
+    let line = match indexing::outlasting_outages(|| false, remake) {
+        Ok(Some(_)) => return start_again(&error),
+        Ok(None) => format!("{} has changed since the job began, and must be put back", corpus.location),
+        Err(cause) if cause.is_of_a_partial_copy() => cause.to_string(),
         Err(cause) => {
             tracing::warn!("cannot index again: {cause}");
-            error
+            return error;
         }
+    };
+    // A node that shares the cache may have put it in place meanwhile.
+    if Manifest::open(path).is_ok_and(|manifest| manifest.digest() == digest) {
+        return start_again(&error);
     }
+    if !is_the_jobs || indexing::is_given_by_other_rules(corpus, path, digest) {
+        return error;
+    }
+    tracing::warn!("waiting for the corpus: {line}");
+    thread::sleep(CALL_AGAIN_AFTER.max(began.elapsed()));
+    anyhow!("cannot start again: {}; restart this sender", host::restart_with(&[(HAD_NO_MANIFEST, "1")]))
+}
+
+fn start_again(error: &Error) -> Error {
+    tracing::warn!("made the job's manifest anew, and will start again; before that, {error}");
+    anyhow!("cannot start again: {}; restart this sender", host::restart())
 }

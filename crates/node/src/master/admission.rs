@@ -122,9 +122,8 @@ impl Master {
                 );
                 let is_mistaken = *term_seen == 0 && self.hears_quorum(now);
                 Some(if is_mistaken {
-                    let location =
-                        self.record.state.release.as_ref().map(|_| self.record.corpus.location.clone());
-                    Order::OtherCorpus { corpus: spec.corpus, line, location }
+                    let paths = self.record.state.release.as_ref().map(|_| self.record.corpus.clone());
+                    Order::OtherCorpus { corpus: spec.corpus, line, paths }
                 } else {
                     Order::WrongJob(line)
                 })

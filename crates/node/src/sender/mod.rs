@@ -36,6 +36,7 @@ use reshuffle_plan::{JobSpec, SizeProfile};
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     frame::Incarnation,
+    status::CorpusPaths,
 };
 
 use self::{
@@ -80,7 +81,7 @@ pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
     wanted_manifest: Option<[u8; 32]>,
-    jobs_location: Option<String>,
+    jobs_paths: Option<CorpusPaths>,
     sizes: SizeProfile,
     memory: Memory,
     master: MasterLink,
@@ -110,7 +111,7 @@ impl Sender {
             transport_kind: TransportKind::Relays,
             corpus: config.corpus,
             wanted_manifest: None,
-            jobs_location: None,
+            jobs_paths: None,
             sizes: config.sizes,
             memory: config.memory,
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
@@ -137,8 +138,8 @@ impl Sender {
     }
 
     /// After an exit for a manifest that is not that of a job under way: where the master has that job's corpus.
-    pub fn jobs_location(&self) -> Option<&str> {
-        self.jobs_location.as_deref()
+    pub fn jobs_paths(&self) -> Option<&CorpusPaths> {
+        self.jobs_paths.as_ref()
     }
 
     /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
@@ -182,8 +183,8 @@ impl Sender {
                 self.repairs.configure(&link);
                 self.stream.abandon();
             }
-            Order::OtherCorpus { corpus, line, location } => {
-                (self.wanted_manifest, self.jobs_location) = (Some(corpus), location);
+            Order::OtherCorpus { corpus, line, paths } => {
+                (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
                 out.fail(line);
             }
             Order::StartGoal { goal, members, serial } => {
