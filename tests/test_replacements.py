@@ -1,5 +1,6 @@
 """A manifest or a scheme that a node has come by on its own gives way to the job's."""
 
+import contextlib
 import fcntl
 import shutil
 import subprocess
@@ -231,6 +232,11 @@ def test_a_sender_with_no_manifest_refuses_another_selection_in_mid_job(up, corp
     assert cluster.exit_status("s0") == 2
 
 
+def has_open(pid, path):
+    with contextlib.suppress(OSError):
+        return any(file.samefile(path) for file in Path(f"/proc/{pid}/fd").iterdir())
+
+
 def test_a_sender_takes_the_manifest_that_another_node_puts_back(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
@@ -240,7 +246,7 @@ def test_a_sender_takes_the_manifest_that_another_node_puts_back(up, corpus, tmp
     with open(f"{manifest}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         restart(cluster, "s0")
-        wait_until(lambda: "waiting for another process" in cluster.log.read_text(), "s0 wants the lock")
+        wait_until(lambda: has_open(cluster.nodes["s0"]["pid"], lock.name), "s0 wants the lock")
         jobs.rename(manifest)
     assert_goes_on(cluster, "s0", corpus)
 
