@@ -1,7 +1,6 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
-    cell::LazyCell,
     io::{IsTerminal, stderr},
     path::Path,
     sync::Mutex,
@@ -10,7 +9,9 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest};
+use reshuffle_corpus::{
+    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Rules, Selection, Strays,
+};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -22,15 +23,15 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
 /// or damaged is bad input, unless `is_known` to be a job's.
 pub fn outlasting_outages<T>(
-    is_known: impl Fn() -> bool,
+    mut is_known: impl FnMut() -> bool,
     attempt: impl Fn() -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let (is_known, mut last_line) = (LazyCell::new(is_known), String::new());
+    let mut last_line = String::new();
     loop {
         let began = Instant::now();
         let line = match attempt() {
             Err(error) if error.is_transient() => error.to_string(),
-            Err(error) if error.is_of_a_partial_copy() && *is_known => error.to_string(),
+            Err(error) if error.is_of_a_partial_copy() && is_known() => error.to_string(),
             outcome => return outcome,
         };
         if line != last_line {
@@ -63,6 +64,12 @@ pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> 
         index(&corpus.location, path, &corpus.index_options())?;
     }
     Ok(())
+}
+
+/// Holds the corpus to a manifest that the user has named.
+pub fn check_files(corpus: &CorpusSpec, given: &Manifest, strays: Strays) -> Result<(), CorpusError> {
+    let notes = corpus.default_manifest_path().with_added_extension("given");
+    with_progress(|progress| reshuffle_corpus::check_files(&corpus.location, given, strays, &notes, progress))
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other
@@ -113,6 +120,25 @@ pub fn try_to_remake(
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
     take_back(path, digest).map_or_else(|| index_for(corpus, path, digest), |manifest| Ok(Some(manifest)))
+}
+
+/// As [`remake`], but waits for a corpus that has changed to be put back.
+pub fn await_remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Manifest, CorpusError> {
+    let has_changed = || CorpusError::Unavailable {
+        name: corpus.location.to_string(),
+        cause: "it has changed since the job began, and must be put back".into(),
+    };
+    outlasting_outages(|| true, || try_to_remake(corpus, path, digest)?.ok_or_else(has_changed))
+}
+
+/// Whether it is only `--corpus-rules` that keeps the corpus from giving this digest.
+pub fn is_given_by_other_rules(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> bool {
+    let rules = if corpus.selection.rules == Rules::First { Rules::Current } else { Rules::First };
+    let selection = Selection { rules, ..corpus.selection.clone() };
+    let options = IndexOptions { selection, refresh: true, has_begun: true, staging: None };
+    // This manifest stays, so that to ask again costs only a listing.
+    index(&corpus.location, &path.with_added_extension("other-rules"), &options)
+        .is_ok_and(|it| it.digest() == digest)
 }
 
 fn index_for(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {

@@ -98,10 +98,13 @@ impl Launch {
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
         let start = self.await_start(&mut meeting);
         let loan = self.lender.get().map(|lender| Loan::start(lender.clone(), self.security.clone()));
-        let outcome = start.and_then(|start| {
+        let outcome = start.and_then(|(start, unkept)| {
             let record = self.record_of(&start);
             self.folder.begin(&record, self.args.launch_timeout)?;
             recorded = Some(record);
+            if let Some(manifest) = unkept {
+                self.keep(&manifest)?;
+            }
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals, loan.as_ref())?;
             let outcome = session.run();
