@@ -4,7 +4,6 @@ import json
 import socket
 import struct
 import time
-import zlib
 
 import msgpack
 import pytest
@@ -25,13 +24,12 @@ def lead(site, host, roles, lie, earlier_jobs=()):
 
         def receive():
             body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
-            return body[:2], msgpack.unpackb(body[2:-4])
+            return body[:2], msgpack.unpackb(body[2:])
 
         version, arrival = receive()
 
         def send(message):
-            packed = msgpack.packb(message)
-            body = version + packed + struct.pack("<I", zlib.crc32(packed))
+            body = version + msgpack.packb(message)
             link.sendall(struct.pack("<I", len(body)) + body)
 
         last = arrival["Arrive"][0]["last"]

@@ -3,7 +3,7 @@
 //!
 //! | link | body |
 //! |---|---|
-//! | to and from the master | a [version](crate::version), then MessagePack with named fields, which can gain fields, then its CRC-32 |
+//! | to and from the master | a [version](crate::version), then MessagePack with named fields, which can gain fields |
 //! | to and from a relay | postcard, since every burst pays for these bytes. Only the hello has a version |
 //! | between trainer and worker | a version, then postcard |
 
@@ -13,7 +13,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::version::OtherVersion;
 
 pub const LENGTH_BYTES: usize = 4;
-pub const CHECKSUM_BYTES: usize = 4;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// Bounds the stack that skipping an unknown field takes. Our own messages nest less than half as deep.
 const MAX_NESTING: usize = 32;
@@ -73,22 +72,11 @@ pub fn body_length(prefix: [u8; LENGTH_BYTES]) -> Result<usize, Malformed> {
 }
 
 pub fn write_named(value: &impl Serialize, out: &mut Vec<u8>) {
-    let start = out.len();
     rmp_serde::encode::write_named(out, value).expect("writing to a Vec cannot fail");
-    append_checksum(out, start);
-}
-
-/// Covers all from `start` on. TCP's own is too weak for a month of messages that say who gets which samples.
-pub fn append_checksum(out: &mut Vec<u8>, start: usize) {
-    out.extend(crc32fast::hash(&out[start..]).to_le_bytes());
 }
 
 /// Skips the fields that `T` does not have.
-pub fn read_named<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
-    let (mut bytes, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>().ok_or(Malformed("message"))?;
-    if *checksum != crc32fast::hash(bytes).to_le_bytes() {
-        return Err(Malformed("checksum").into());
-    }
+pub fn read_named<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
     let mut decoder = rmp_serde::Deserializer::new(&mut bytes);
     decoder.set_max_depth(MAX_NESTING);
     let value = T::deserialize(&mut decoder).map_err(|_| Malformed("message"))?;
