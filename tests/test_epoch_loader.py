@@ -1000,18 +1000,16 @@ def test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_sou
 
 
 def overflow_on_one_rank(rank, socket):
-    for is_replicated in (False, True):
-        dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
-        loader, loop = EpochLoader(DataLoader(dataset, 4)), Loop()
-        model = torch.nn.parallel.DistributedDataParallel(loop.model) if is_replicated else loop.model
-        for number, batch in enumerate(loader):
-            (model(**batch)["loss"] * (torch.inf if (rank, number) == (1, 12) else 1)).backward()
-            if number < 12:
-                loop.step()
-        assert loader.state_dict()["is_over"] == is_replicated
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader, loop = EpochLoader(DataLoader(dataset, 4)), Loop()
+    for number, batch in enumerate(loader):
+        (loop.model(**batch)["loss"] * (torch.inf if (rank, number) == (1, 12) else 1)).backward()
+        if number < 12:
+            loop.step()
+    assert not loader.state_dict()["is_over"]
 
 
-def test_an_overflow_ends_an_epoch_only_if_all_ranks_have_it(up, tmp_path):
+def test_an_overflow_on_one_rank_ends_no_epoch(up, tmp_path):
     run_group(tmp_path, overflow_on_one_rank, [up(1).socket("w0")] * 2)
 
 

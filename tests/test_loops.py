@@ -909,72 +909,6 @@ def carries_gradients_on(loop):
         accumulating(loop, batch, number)
 
 
-def drops_them_after_a_fetch(loop):
-    for number, batch in enumerate(loop.loader):
-        if not number:
-            loop.optimizer.zero_grad()
-        accumulating(loop, batch, number)
-
-
-def carries_on_gradients_of_zero(loop):
-    loop.loss = lambda batch: 0 * Loop.loss(loop, batch)
-    carries_gradients_on(loop)
-
-
-def carries_on_new_views_of_zeros(loop):
-    """As FSDP makes them, on a rank whose shard no batch has reached."""
-    for it in loop.model.parameters():
-        it.grad = None if it.grad is None else torch.zeros_like(it.grad)
-    carries_on_gradients_of_zero(loop)
-
-
-def steps_on_them_first(loop):
-    loop.step()
-    carries_gradients_on(loop)
-
-
-@pytest.mark.parametrize("epoch", [leaves_gradients, drops_them_after_a_fetch])
-def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset, epoch):
-    assert first_epoch_of_a_resume(dataset, epoch, epoch) == 2
-
-
-@pytest.mark.parametrize(
-    "epoch",
-    [carries_gradients_on, carries_on_gradients_of_zero, carries_on_new_views_of_zeros, steps_on_them_first],
-)
-def test_an_epoch_is_not_over_if_the_gradients_of_an_earlier_one_were_used(dataset, epoch):
-    assert first_epoch_of_a_resume(dataset, epoch, epoch) == 1
-    assert first_epoch_of_a_resume(dataset, epoch, epoch, leaves_gradients) == 2
-
-
-def test_a_skipped_step_does_not_show_that_a_loop_drops_gradients(dataset):
-    def skips_its_last_step(loop):
-        for number, batch in enumerate(loop.loader):
-            loop.loss(batch).backward()
-            if number in (0, 4, 8):
-                loop.step()
-
-    assert first_epoch_of_a_resume(dataset, skips_its_last_step, leaves_gradients) == 1
-
-
-def test_a_resume_knows_that_the_loop_drops_an_epochs_last_gradients(dataset):
-    def resumes(loop):
-        state, loop.loader = loop.loader.state_dict(), EpochLoader(DataLoader(dataset, BATCH))
-        loop.loader.load_state_dict(state)
-        leaves_gradients(loop)
-
-    assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients, resumes) == 3
-
-
-def test_dropped_gradients_do_not_hold_a_state_back_until_the_next_epochs_first_step(dataset):
-    def begins(loop):
-        batch = next(iter(loop.loader))
-        loop.optimizer.zero_grad()
-        loop.loss(batch).backward()
-
-    assert first_epoch_of_a_resume(dataset, leaves_gradients, begins) == 1
-
-
 def test_an_epoch_is_not_over_in_a_loop_that_drops_gradients_only_now_and_then(dataset):
     def goes_on(loop):
         loop.optimizer.zero_grad()
@@ -983,8 +917,8 @@ def test_an_epoch_is_not_over_in_a_loop_that_drops_gradients_only_now_and_then(d
     assert first_epoch_of_a_resume(dataset, carries_gradients_on, goes_on) == 1
 
 
-def test_a_jobs_first_epoch_is_over_if_the_next_will_begin_by_dropping_its_gradients(dataset):
-    assert first_epoch_of_a_resume(dataset, leaves_gradients) == 1
+def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(dataset):
+    assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients) == 2
 
 
 def by_its_index(loader, train):

@@ -217,8 +217,7 @@ class EpochLoader:
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
-        position, drops_gradients = Position(**state).split_habit()
-        position, loop_epoch = position.split_loop_epoch()
+        position, loop_epoch = Position(**state).split_loop_epoch()
         _state.check_job(position.dataset_state, self._job)
         if position.turn and position.layout != self._layout():
             raise StateMismatch(
@@ -229,7 +228,7 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
-        self._awaits_loop, self._readers.drops_gradients = True, drops_gradients or None
+        self._awaits_loop = True
         self._ended_epoch = position.epoch if loop_epoch else None
         if position.is_at_step:
             self._readers.expect_steps()
@@ -252,8 +251,7 @@ class EpochLoader:
     def _state(self) -> Position:
         if (epoch := self._readers.epoch_in_use()) is None:
             epoch = self._start.epoch + self._has_left_its_pass()
-        position = self._position().with_loop_epoch(max(epoch, self._loop_epoch))
-        return position.with_habit(bool(self._readers.drops_gradients))
+        return self._position().with_loop_epoch(max(epoch, self._loop_epoch))
 
     def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
         """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""

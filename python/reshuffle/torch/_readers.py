@@ -14,15 +14,7 @@ from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import (
-    WORK_LOCK,
-    FirstStep,
-    LeftGradients,
-    Work,
-    have_overflowed,
-    last_gradients,
-    step_watch,
-)
+from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
 from reshuffle.torch._threads import Handover
 
 
@@ -67,18 +59,6 @@ class Position:
         epoch = state.pop("loop_epoch", 0)
         return replace(self, dataset=json.dumps(state)) if epoch else self, epoch
 
-    def with_habit(self, drops_gradients: bool) -> "Position":
-        """Notes that the loop drops the gradients which an epoch has left, for the process that resumes."""
-        if not drops_gradients:
-            return self
-        return replace(self, dataset=json.dumps(self.dataset_state | {"drops_gradients": True}))
-
-    def split_habit(self) -> tuple["Position", bool]:
-        """The position without that note, and whether it had it."""
-        state = self.dataset_state
-        drops = state.pop("drops_gradients", False)
-        return replace(self, dataset=json.dumps(state)) if drops else self, drops
-
 
 @dataclass(eq=False)
 class Pass:
@@ -118,8 +98,6 @@ class Reader:
     """How many of its batches the loop had worked on at the last optimizer step that was put down to it."""
     steps: int = 0
     """How often that number has risen. One update may be several steps, of optimizers or of their groups."""
-    step_size: int = 0
-    """By how much it rose last."""
     has_read_since_step: bool = False
     is_open: bool = True
     has_run_out: bool = False
@@ -202,13 +180,8 @@ class Readers:
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
         self._has_read_on = False  # further than a peek or a warm-up does, since `clear`
-        self._left: tuple[Reader, LeftGradients] | None = None
-        self.drops_gradients: bool | None = None
-        """Whether the loop has dropped those that an epoch left, each time. None until one has left any."""
 
     def see_work(self, losses: Iterable[Any] | None) -> None:
-        if self._left and losses is not None:
-            self._see_fate_of(*self._left)
         for reader in self._readers:
             pace = reader.pace
             pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
@@ -263,8 +236,6 @@ class Readers:
             if reader.has_run_out:
                 reader.consumer = current_consumer()
                 reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
-                if reader.has_left_gradients and self._has_worked_since_step(reader):
-                    self._left = reader, LeftGradients(reader.taken - reader.trained >= reader.step_size)
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -433,22 +404,8 @@ class Readers:
         # While gradients accumulate, each rank may have its own, and under ZeRO none show.
         steps_on_most = 2 * reader.steps > reader.taken
         if gradients:
-            return self.drops_gradients or (steps_on_most and have_overflowed(gradients))
+            return steps_on_most and have_overflowed(gradients)
         return reader.has_left_gradients or steps_on_most
-
-    def _has_worked_since_step(self, reader: Reader) -> bool:
-        """Whether the loop is through with its batches, and their last backward pass has had no step."""
-        is_through = not (reader.may_hold_batches or reader.pace.has_new_batches)
-        return reader is self._trainer and is_through and self._work.passes > self._work.passes_at_step
-
-    def _see_fate_of(self, reader: Reader, gradients: LeftGradients) -> None:
-        self._left = None
-        were_dropped = gradients.were_dropped()
-        # A loop that carries gradients on also drops those of a whole step, if a scaler skips it.
-        if not (were_dropped and gradients.are_of_a_whole_step):
-            self.drops_gradients = were_dropped and self.drops_gradients is not False
-        if were_dropped:
-            reader.trained = reader.taken
 
     def _is_latest(self, reader: Reader) -> bool:
         """Whether no other pass has been read since. The one before may still be listed."""
@@ -536,8 +493,7 @@ class Readers:
             latest = (it for it in candidates if it.over is candidates[0].over)
             reader = max(latest, key=lambda it: (it.trained > 0 or it.before is not None, it.is_open))
             self._trainer, trained = reader.in_use()
-            if (size := trained - self._trainer.trained) > 0:
-                self._trainer.steps, self._trainer.step_size = self._trainer.steps + 1, size
+            self._trainer.steps += trained > self._trainer.trained
             self._trainer.trained, self._last_stepped_on = trained, reader
             self._has_stepped, self._first_step = True, None
         elif self._first_step:

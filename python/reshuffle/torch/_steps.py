@@ -340,22 +340,10 @@ def last_gradients() -> list[Any] | None:
 
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
-    """False unless all ranks have the same gradients, since they must answer alike."""
-    if _is_recorded() or not any(_is_plain(it) and not it.isfinite().all() for it in gradients):
+    """False among several ranks, which must answer alike though their gradients may differ."""
+    if _is_recorded() or (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
         return False
-    ranks = dist.get_world_size() if dist.is_available() and dist.is_initialized() else 1
-    return ranks == 1 or any(it.process_group.size() == ranks for it in _ddp_models())
-
-
-class LeftGradients:
-    """Those that wait for a step as a pass ends. Their values say nothing, since each rank has its own."""
-
-    def __init__(self, are_of_a_whole_step: bool) -> None:
-        self.are_of_a_whole_step, self._steps = are_of_a_whole_step, count_steps()
-
-    def were_dropped(self) -> bool:
-        """Ask before the next backward pass."""
-        return count_steps() == self._steps and last_gradients() == []
+    return any(_is_plain(it) and not it.isfinite().all() for it in gradients)
 
 
 def last_optimizer() -> object:
