@@ -13,3 +13,6 @@ Reading the rigs showed two ways in which tests could still meet.
 **Fix.** `Cluster` knows a node by its id and its start time. Launches take their ports from a range of their own. And a test's log now says how a restarted node had ended, which would have settled this.
 
 **Cost.** None: only tests changed.
+
+**Later,** a `run` vanished once in `test_a_newcomer_that_was_removed_leaves_and_may_come_again`, and not again in 74 runs under load. The cause is unknown. The product signals only its own children, before it has reaped them.
+The search found another fault: `test_torchrun_trains_through_a_dead_master_and_leaves_a_report` failed if the id of the master that it had killed was in use again by its end. It now goes by the start time too.

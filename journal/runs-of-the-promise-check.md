@@ -57,6 +57,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 8d4fb71 | seeds 960031 to 960036, two of them on the rounds that aim at masters; `--upgrade-from` 9c50b6a, 960038 | 92 | 464 | 6,537 | D28 in 2 |
 | 8d4fb71 | `--launches`, seed 960037 | 3 | 22 | 60 | none |
 | 0fd1b92 | seeds 960041 to 960046: each transport, with and without etcd, 5 and 17 members, large samples, with no round left out | 23 | 124 | 1,410 | none |
+| be4ef53 | seeds 961001 to 961012: each transport, with and without etcd, 5 and 17 members, with no round left out | 73 | 387 | 4,687 | D30 in 1, below |
+| be4ef53 | large samples, seed 961015; `--upgrade-from` 9c50b6a, 961013 and 961014 | 18 | 106 | 1,346 | D11 in 1, while 9c50b6a still ran |
+| be4ef53 | `--launches`, seeds 961016 to 961019. One began under 9c50b6a | 11 | 90 | 276 | D74 and D76 in 1, below |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -101,6 +104,12 @@ after the call had been judged. Trainers now leave the signal pending and look f
 **The reports at 5f73be9.** D28 was the known issue, there (seeds 960015 and 960017) and at 8d4fb71 (960031 and 960035). **keeps_timeout** (960001) blamed a trainer that the check itself had frozen.
 Under **launch_ends** (960019), the frozen machine had torchrun's store, and two torchruns ignored SIGTERM while they called it. Five of six did the same with no `run` around them.
 Seeds 960021 to 960026 were stopped after a few minutes, with no report, to turn to 8d4fb71. They are not counted.
+
+**The refusal at be4ef53** (seed 961001) was the product's. A leader was cut off, paused and woken, and for a second still said that it led. `members` had both addresses, took the first such answer, and exited with 1.
+By hand, `status` then gave the old epoch and `slice` the keys of earlier members, in four tries of four, and in two of two under 9c50b6a. Eight seconds later they were right.
+
+**The wait at be4ef53** (seed 961016) was of an elastic launch with no etcd. The one before had been killed, and its head's machine was lost as this one began, so only one of its three members was left to come.
+The launch asked for `--replace`, as [the guide](../docs/run.md#after-losing-a-machine) says, and gave up. The check gives that flag only in `earlier_launch_wakes`, and so still reports this.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
