@@ -548,54 +548,33 @@ def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, co
     assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
 
 
-def test_no_machine_takes_the_place_of_one_that_has_left_for_a_later_launch(site, corpus):
-    *others, moved = machines = site.launch("abc")
-    train(machines, 0, corpus)
-    moved.cut_power()
-    port = site.port
-    site.new_port()
-    for _ in range(2):
-        run_an_epoch(site, corpus, "ec")
-    site.port = port
-    os.kill(others[0].nodes()["master"], signal.SIGKILL)
-    successor = site.start("d", NNODES=3, NODE_RANK=2)
-    successor.await_line("waiting for the machine of w2 to come back from a later launch")
-    assert "keep-command" not in successor.nodes()
-    successor.cut_power()
-    assert train([*others, site.start("c", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
-
-
-def test_no_machine_takes_the_place_of_one_that_has_moved_though_the_master_has_lost_its_record(site, corpus):
-    head, _, moved = machines = site.launch("abc")
-    train(machines, 0, corpus)
-    moved.cut_power()
+def test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch(site, corpus):
+    train(machines := site.launch("abc"), 0, corpus)
+    machines[2].cut_power()
     port = site.port
     site.new_port()
     train(site.launch("ec"), 1, corpus)
     site.port = port
-    master = head.nodes()["master"]
-    os.kill(master, signal.SIGSTOP)
-    shutil.rmtree(head.dir / "run-0/master")
-    os.kill(master, signal.SIGKILL)
     successor = site.start("d", "--launch-timeout", "20s", NNODES=3, NODE_RANK=2)
     wait_until(lambda: successor.process.poll() or "keep-command" in successor.nodes(), "it begins or ends")
     assert successor.process.poll() == 2
 
 
-@pytest.mark.parametrize("trial", ["has ended", "runs"])
-def test_a_machine_that_is_tried_alone_gives_way_to_its_replacement(site, corpus, trial):
+@pytest.mark.parametrize("hosts", ["c", "ec"], ids=["alone", "with a spare"])
+@pytest.mark.parametrize("end", ["has ended", "was killed"])
+def test_a_trial_on_a_pulled_machine_does_not_keep_its_replacement_out(site, corpus, hosts, end):
     *others, pulled = machines = site.launch("abc")
     train(machines, 0, corpus)
     pulled.cut_power()
-    run_an_epoch(site, corpus, "c")
-    if trial == "runs":
-        train(again := site.launch("c"), 1, corpus)
+    port = site.port
+    site.new_port()
+    train(trial := site.launch(hosts), 0, corpus)
+    if end == "has ended":
+        finish(trial)
+    for machine in trial:
+        machine.cut_power()
+    site.port = port
     assert train([*others, site.start("d", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
-    if trial == "runs":
-        assert_refused_by_all(again, "goes on with another")
-    else:
-        again = site.launch("c", "--launch-timeout", "10s", command=["true"])
-        assert_refused_by_all(again, "an earlier launch of this job to end")
 
 
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])

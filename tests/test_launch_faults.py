@@ -53,6 +53,21 @@ def has_open(machine, file):
     return file.name in subprocess.getoutput(f"ls -l /proc/{machine.process.pid}/fd")
 
 
+def test_a_trial_that_has_not_begun_does_not_keep_a_replacement_out(site, corpus, tmp_path):
+    *others, pulled = machines = site.launch("abc")
+    train(machines, 0, corpus)
+    pulled.cut_power()
+    port = site.port
+    site.new_port()
+    with hold_the_index(tmp_path) as lock:
+        [trial] = site.launch("c")
+        site.port = port
+        wait_until(lambda: has_open(trial, lock), "the trial indexes")
+        replacement = site.start("d", "--launch-timeout", "30s", NNODES=3, NODE_RANK=2)
+        wait_until(lambda: replacement.process.poll() or "keep-command" in replacement.nodes(), "it begins")
+        assert train([*others, replacement], 1, corpus) == ["w0", "w1", "w2"]
+
+
 def test_a_command_that_fails_at_once_leaves_nobody_waiting(site, corpus):
     def start(host, rank, **options):
         return site.start(host, NNODES=3, NODE_RANK=rank, **options)

@@ -120,14 +120,7 @@ pub enum ToMaster {
         worker: Option<String>,
     },
     /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
-    AskLaunch {
-        launch: LaunchId,
-        worker: String,
-        has_ended: bool,
-        /// True if the machine goes on in a later launch, since this one cannot without it. False if it is back.
-        #[serde(default)]
-        has_moved: Option<bool>,
-    },
+    AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },
     /// A node's last word to a master that it leaves for one of this term.

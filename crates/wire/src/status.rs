@@ -94,9 +94,6 @@ pub struct LaunchReport {
     pub ended: Vec<String>,
     /// How long ago any other worker was last heard, if one is connected.
     pub last_at_work: Option<Duration>,
-    /// The machine has moved to a later launch, and another has come for its place.
-    #[serde(default)]
-    pub is_place_wanted: bool,
     /// The worker is heard, and an operator has removed this very process.
     #[serde(default)]
     pub was_removed: bool,

@@ -19,14 +19,14 @@ use reshuffle_wire::{access::Role, control::LaunchId};
 use super::{
     Launch,
     keeper::Signals,
-    masters::{self, News, Reply},
+    masters::{self, Reply},
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::{LastLaunch, Outlook},
 };
 
 /// A master that is merely being started again listens within this.
 const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
-const CALL_AGAIN_EVERY: Duration = Duration::from_secs(5);
+const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
 
 /// What this machine has found out about its last launch.
 #[derive(Default)]
@@ -36,10 +36,6 @@ pub struct Earlier {
     /// The masters that have taken a call, and have not been found gone since.
     living: BTreeSet<SocketAddr>,
     masters_gone_since: Option<Instant>,
-    worker_heard_since: Option<Instant>,
-    /// The masters have heard a worker of this machine's name for longer than a dead one passes for live. That it is
-    /// missed later may only mean that it restarts.
-    has_successor: bool,
 }
 
 impl Earlier {
@@ -55,14 +51,8 @@ impl Earlier {
             return Ok(None);
         }
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
-        let may_move = !last.evicts && !self.has_successor;
-        let replies =
-            self.call_masters(last, &launch.security, if may_move { News::HasMoved } else { News::None });
+        let replies = self.call_masters(last, &launch.security);
         let reports: Vec<_> = replies.iter().filter_map(Reply::report).collect();
-        if reports.iter().any(|report| !report.is_worker_silent) {
-            self.has_successor |=
-                self.worker_heard_since.get_or_insert_with(Instant::now).elapsed() > GONE_AFTER;
-        }
         let may_replace = args.replace && args.security.has(Role::Operator)?;
         let operator = may_replace.then(|| args.security.load(&[Role::Operator])).transpose()?;
         let awaited = format!("an earlier launch of this job to end, at {masters}");
@@ -90,7 +80,7 @@ impl Earlier {
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let cannot_go_on = may_move || self.outlook == Outlook::Headless;
+                let cannot_go_on = !last.evicts || self.outlook == Outlook::Headless;
                 let needs_this_machine = cannot_go_on && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
@@ -119,13 +109,6 @@ impl Earlier {
             }
         };
         self.is_out_of_the_way = objection.is_none();
-        if self.is_out_of_the_way && may_move && !last.was_head && !replies.is_empty() {
-            if launch.place.machines.max == 1 && !replies.iter().all(is_gone) {
-                _ = launch.lender.set(last.clone());
-            } else if reports.is_empty() {
-                Signals::kept_from_threads(|| say_moved_once_in_reach(last.clone(), launch.security.clone()));
-            }
-        }
         Ok(objection)
     }
 
@@ -137,17 +120,15 @@ impl Earlier {
         } else if !last.may_go_on || matches!(self.outlook, Outlook::Settled | Outlook::Headless) {
             return true;
         } else {
-            self.call_masters(last, &launch.security, News::None)
-                .iter()
-                .all(|reply| matches!(reply, Reply::Gone))
+            self.call_masters(last, &launch.security).iter().all(|reply| matches!(reply, Reply::Gone))
         };
         let since = self.masters_gone_since.unwrap_or_else(Instant::now);
         self.masters_gone_since = (are_masters_gone && !has_leader).then_some(since);
         self.masters_gone_since.is_some_and(|since| since.elapsed() >= GONE_AFTER)
     }
 
-    fn call_masters(&mut self, last: &LastLaunch, security: &Security, news: News) -> Vec<Reply> {
-        let replies = last.call_masters(security, news);
+    fn call_masters(&mut self, last: &LastLaunch, security: &Security) -> Vec<Reply> {
+        let replies = last.call_masters(security, false);
         for (master, reply) in last.masters.iter().zip(&replies) {
             match reply {
                 Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
@@ -181,9 +162,7 @@ impl Stranger {
         if !leads {
             let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
             let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
-            if !masters::call(&masters, (job, id), "", News::None, &launch.security)
-                .iter()
-                .any(Reply::shows_life)
+            if !masters::call(&masters, (job, id), "", false, &launch.security).iter().any(Reply::shows_life)
             {
                 self.quiet_since = Some(since);
             }
@@ -196,25 +175,10 @@ impl Stranger {
     }
 }
 
-/// The earlier launch could go on if its head gave this machine's place to another.
-fn say_moved_once_in_reach(last: LastLaunch, security: Security) {
-    thread::spawn(move || {
-        let mut seen_at = Instant::now();
-        while seen_at.elapsed() < GONE_AFTER {
-            thread::sleep(last.pause(CALL_AGAIN_EVERY));
-            match last.call_masters(&security, News::HasMoved)[..] {
-                [Reply::Gone] => {}
-                [Reply::Mute | Reply::Unknown] => seen_at = Instant::now(),
-                _ => return,
-            }
-        }
-    });
-}
-
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
     thread::spawn(move || {
         loop {
-            thread::sleep(last.pause(CALL_AGAIN_EVERY));
+            thread::sleep(last.pause(ASK_TO_END_EVERY));
             last.ask_to_end(&operator);
         }
     });

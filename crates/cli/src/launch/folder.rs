@@ -383,7 +383,6 @@ fn recall(path: &Path, workers_disk: impl FnOnce() -> Option<FolderDisk>) -> Opt
         follows: Vec::new(),
         handovers: Vec::new(),
         voted_after: 0,
-        lender: None,
     });
     Some(LastLaunch { origin, ..last })
 }

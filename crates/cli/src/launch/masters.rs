@@ -19,18 +19,6 @@ pub const ASK_WITHIN: Duration = Duration::from_secs(5);
 /// Each question costs a master a handshake, and all machines may be asking.
 const PAUSE_FOR_EACH_MACHINE: Duration = Duration::from_millis(4);
 
-/// What a machine says of itself as it calls.
-#[derive(Clone, Copy, PartialEq)]
-pub enum News {
-    None,
-    /// Its command has ended for good.
-    HasEnded,
-    /// It goes on in a later launch, if the master misses its worker.
-    HasMoved,
-    /// It has had this name in the launch, and is in no later one.
-    IsBack,
-}
-
 /// What comes of a call to the address of one of a launch's masters.
 pub enum Reply {
     Report(Box<LaunchReport>),
@@ -58,12 +46,10 @@ pub fn call(
     masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
     worker: &str,
-    news: News,
+    has_ended: bool,
     security: &Security,
 ) -> Vec<Reply> {
-    let has_ended = news == News::HasEnded;
-    let has_moved = matches!(news, News::HasMoved | News::IsBack).then_some(news == News::HasMoved);
-    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended, has_moved };
+    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
     let replies = answers.into_iter().map(|answer| match answer {
@@ -88,13 +74,13 @@ impl LastLaunch {
     }
 
     /// The reports of those that answer.
-    pub fn ask_masters(&self, security: &Security, news: News) -> Vec<LaunchReport> {
-        self.call_masters(security, news).iter().filter_map(Reply::report).cloned().collect()
+    pub fn ask_masters(&self, security: &Security, has_ended: bool) -> Vec<LaunchReport> {
+        self.call_masters(security, has_ended).iter().filter_map(Reply::report).cloned().collect()
     }
 
     /// One reply for each master.
-    pub fn call_masters(&self, security: &Security, news: News) -> Vec<Reply> {
-        call(&self.masters, (self.job.id, self.id), &self.worker, news, security)
+    pub fn call_masters(&self, security: &Security, has_ended: bool) -> Vec<Reply> {
+        call(&self.masters, (self.job.id, self.id), &self.worker, has_ended, security)
     }
 
     /// Has the launch end itself, which takes the operator's credentials.

@@ -8,7 +8,6 @@
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
 //! | `earlier` | whether this machine's last launch could go on beside this one |
-//! | `loan` | giving way to that launch, if this machine is only tried alone |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -23,7 +22,6 @@ mod flags;
 mod folder;
 mod job;
 pub mod keeper;
-mod loan;
 mod masters;
 mod meeting;
 mod nodes;
@@ -41,7 +39,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     os::unix::process::CommandExt,
     process::Command,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -53,7 +51,6 @@ pub use self::{flags::LaunchFlags, folder::MachineFolder};
 use self::{
     job::Request,
     keeper::Signals,
-    loan::Loan,
     meeting::Meeting,
     place::Place,
     rendezvous::protocol::{LastLaunch, Stage, Start},
@@ -71,8 +68,6 @@ pub struct Launch {
     security: Security,
     /// No node runs yet, so a signal to stop may simply end the process.
     is_gathering: Arc<AtomicBool>,
-    /// See [`LastLaunch::lender`].
-    lender: OnceLock<LastLaunch>,
 }
 
 impl Launch {
@@ -89,28 +84,23 @@ impl Launch {
         }
         let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), &place)?;
         let security = args.security.load(&[Role::Worker])?;
-        Ok(Self { args, place, folder, security, is_gathering, lender: OnceLock::new() })
+        Ok(Self { args, place, folder, security, is_gathering })
     }
 
     /// Returns the command's exit code.
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
-        let start = self.await_start(&mut meeting);
-        let loan = self.lender.get().map(|lender| Loan::start(lender.clone(), self.security.clone()));
-        let outcome = start.and_then(|start| {
+        let outcome = self.await_start(&mut meeting).and_then(|start| {
             let record = self.record_of(&start);
             self.folder.begin(&record, self.args.launch_timeout)?;
             recorded = Some(record);
             let signals = signals.insert(Signals::catch()?);
-            let mut session = Session::start(self, &start, &mut meeting.attendee, signals, loan.as_ref())?;
+            let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             has_begun = session.has_begun();
             outcome
         });
-        if let Some(loan) = loan {
-            loan.give_back();
-        }
         let Meeting { mut attendee, head } = meeting;
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
@@ -157,7 +147,6 @@ impl Launch {
             follows,
             handovers,
             voted_after,
-            lender: self.lender.get().cloned().map(Box::new),
         }
     }
 

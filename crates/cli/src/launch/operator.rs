@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
-    masters::{ASK_WITHIN, News},
+    masters::ASK_WITHIN,
     place::MachineCount,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
@@ -81,8 +81,7 @@ impl Lookout {
                 has_told_of_end = now.has_ended;
                 let look = Look {
                     has_told_of_end,
-                    reports: record
-                        .ask_masters(&security, if now.has_ended { News::HasEnded } else { News::None }),
+                    reports: record.ask_masters(&security, now.has_ended),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
                 if send.send(look).is_err() {

@@ -22,7 +22,6 @@ use super::{
     Launch,
     earlier::{Earlier, Stranger},
     keeper::Signals,
-    masters::News,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -78,12 +77,6 @@ impl Launch {
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
             self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
-        if let Some(lender) =
-            self.folder.last_launch().and_then(|last| last.lender.as_deref()).filter(is_rival)
-        {
-            let mut earlier = Earlier::default();
-            self.wait_while(&mut meeting.attendee, lender, || earlier.objection(self, lender))?;
-        }
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
@@ -94,22 +87,14 @@ impl Launch {
         }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
-            let is_heard =
-                || record.ask_masters(&self.security, News::None).iter().any(|it| !it.is_worker_silent);
+            let is_heard = || record.ask_masters(&self.security, false).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
-        let is_back = start.is_late
-            && !self.evicts()
-            && self.folder.last_launch().is_some_and(|last| {
-                last.worker == start.worker
-                    && (last.id == start.launch || last.follows.contains(&start.launch))
-            });
         let is_in_the_way = self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master);
-        if is_back || is_in_the_way || offered.is_some() {
-            let news = if is_back { News::IsBack } else { News::None };
+        if is_in_the_way || offered.is_some() {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
-                || Ok(record.ask_masters(&self.security, news).is_empty().then(|| awaited.clone()));
+                || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         if let Some((_, number)) = offered {

@@ -18,7 +18,6 @@ use rustix::process::{Signal, geteuid};
 use super::{
     Launch,
     keeper::{Keeper, Signals},
-    loan::Loan,
     nodes::Nodes,
     operator::{Look, Lookout, Situation},
     rendezvous::{
@@ -45,7 +44,6 @@ pub struct Session<'a> {
     record: LastLaunch,
     attendee: &'a mut Attendee,
     signals: &'a mut Signals,
-    loan: Option<&'a Loan>,
     nodes: Nodes,
     lookout: Lookout,
     situation: Situation,
@@ -68,7 +66,6 @@ impl<'a> Session<'a> {
         start: &'a Start,
         attendee: &'a mut Attendee,
         signals: &'a mut Signals,
-        loan: Option<&'a Loan>,
     ) -> Result<Self> {
         let place = match start.members.count() {
             1 => format!("{}, the only worker", start.worker),
@@ -87,7 +84,6 @@ impl<'a> Session<'a> {
             record: launch.record_of(start),
             attendee,
             signals,
-            loan,
             nodes: Nodes::start(launch, start)?,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation::default(),
@@ -190,10 +186,6 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
-        ensure!(
-            !self.loan.is_some_and(Loan::is_called_in),
-            "the launch that this machine has left goes on with another; for a trial beside it, give another --dir"
-        );
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses these is the nodes' to report.
         _ = self.record_handovers();

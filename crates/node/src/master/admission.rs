@@ -70,12 +70,8 @@ impl Master {
                 });
                 self.answer_and_close(now, link, Order::Standing(standing), out)
             }
-            ToMaster::AskLaunch { launch, worker, has_ended, has_moved } => {
-                if let Some(has_moved) = has_moved {
-                    self.note_move(launch, &worker, has_moved, out);
-                }
-                let news = has_moved.is_none().then_some(has_ended);
-                let report = self.report_on_launch(now, launch, worker, news);
+            ToMaster::AskLaunch { launch, worker, has_ended } => {
+                let report = self.report_on_launch(now, launch, worker, has_ended);
                 self.answer_and_close(now, link, Order::Launch(Box::new(report)), out)
             }
             ToMaster::EndLaunch { launch } => {

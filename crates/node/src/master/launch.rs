@@ -36,16 +36,14 @@ pub struct OwnLaunch {
     is_replaced: bool,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
-    /// The members whose machines have moved on, and under whose names others have called since.
-    wanted: BTreeSet<String>,
     /// The last process of each name that an operator has removed. A replacement may take the name.
     removed: BTreeMap<String, Incarnation>,
 }
 
 impl OwnLaunch {
     pub fn new(id: LaunchId, members: Membership) -> Self {
-        let (ended, asked_at, wanted, removed) = Default::default();
-        Self { id, members, ended, is_replaced: false, asked_at, wanted, removed }
+        let (ended, asked_at, removed) = Default::default();
+        Self { id, members, ended, is_replaced: false, asked_at, removed }
     }
 
     /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
@@ -71,36 +69,29 @@ impl Master {
         Some(format!("{} to join the launch", some_of(names.filter(|name| !self.hears(now, name)))))
     }
 
-    /// The answer for the `reshuffle run` of a worker's machine. Its word counts only if it is of this launch, and one
-    /// that is on the move has none on its command.
+    /// The answer for the `reshuffle run` of a worker's machine. Its word counts only if it is of this launch.
     pub(super) fn report_on_launch(
         &mut self,
         now: Time,
         theirs: LaunchId,
         worker: String,
-        has_ended: Option<bool>,
+        has_ended: bool,
     ) -> LaunchReport {
         let (roster, slot) = (&self.record.state.roster, self.workers.get(&worker));
         let is_member = roster.members.contains(&worker);
         let known_version = slot.and_then(|slot| Some(slot.report.as_ref()?.roster_version));
         let awaited = self
             .awaited_by_launch(now)
-            .or_else(|| {
-                let line =
-                    || format!("the machine of {worker} to come back from a later launch; or launch again");
-                self.has_moved(&worker).then(line)
-            })
             .or_else(|| (!self.election.is_won()).then(|| "a master to lead".into()))
             .or_else(|| {
                 let is_seated = is_member && known_version == Some(roster.version);
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
-        let misses_worker = self.misses(&worker);
+        let misses_worker = is_member && slot.is_none_or(|slot| slot.link.is_none());
         let (is_worker_silent, mut silent) = (!self.hears(now, &worker), Vec::new());
         let was_removed = !is_worker_silent && self.was_removed(&worker);
-        let is_place_wanted = self.launch.as_ref().is_some_and(|own| own.wanted.contains(&worker));
         let has_vote = !is_worker_silent && slot.is_some_and(|slot| slot.votes.is_caught_up());
-        if let Some((own, has_ended)) = self.launch.as_mut().filter(|own| own.id == theirs).zip(has_ended) {
+        if let Some(own) = self.launch.as_mut().filter(|own| own.id == theirs) {
             silent = own.silent_runs(now, &worker, &roster.members);
             own.ended.remove(&worker);
             own.ended.extend((has_ended && slot.is_some()).then_some(worker));
@@ -124,7 +115,6 @@ impl Master {
             silent,
             last_at_work,
             ended: ended.into_iter().collect(),
-            is_place_wanted,
             was_removed,
             is_replaced: own.is_some_and(|own| own.is_replaced),
         }
@@ -134,28 +124,6 @@ impl Master {
     /// for it, which an eviction would hide.
     pub(super) fn has_command_ended(&self, worker: &str) -> bool {
         self.launch.as_ref().is_some_and(|own| own.ended.contains(worker))
-    }
-
-    fn misses(&self, name: &str) -> bool {
-        self.record.state.roster.members.contains(name)
-            && self.workers.get(name).is_none_or(|slot| slot.link.is_none())
-    }
-
-    fn has_moved(&self, name: &str) -> bool {
-        self.launch.as_ref().is_some_and(|own| self.record.moved.contains(&(own.id, name.into())))
-    }
-
-    /// Saves it before the later launch can begin on this master's answer.
-    pub(super) fn note_move(&mut self, theirs: LaunchId, name: &str, has_moved: bool, out: &mut Outbox) {
-        let is_ours = self.launch.as_ref().is_some_and(|own| own.id == theirs);
-        if is_ours && has_moved != self.has_moved(name) && (!has_moved || self.misses(name)) {
-            if let Some(own) = &mut self.launch {
-                own.wanted.remove(name);
-            }
-            self.record.moved.retain(|(launch, other)| *launch == theirs && other != name);
-            self.record.moved.extend(has_moved.then(|| (theirs, name.into())));
-            self.save(out);
-        }
     }
 
     pub(super) fn note_removal(&mut self, names: &[String]) {
@@ -192,12 +160,6 @@ impl Master {
         if theirs.is_some_and(|theirs| theirs < recorded.max(own.unwrap_or(0))) {
             return Some(Order::Refused(format!(
                 "a later launch has taken the job over, without this process of worker {name}"
-            )));
-        }
-        if theirs == own && self.has_moved(name) {
-            self.launch.as_mut()?.wanted.insert(name.into());
-            return Some(Order::WrongJob(format!(
-                "the machine of worker {name} has left for a later launch; launch again"
             )));
         }
         // This master is the one left over. A worker may lie, so the master does not exit on its word.

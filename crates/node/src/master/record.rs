@@ -45,10 +45,6 @@ pub struct Record {
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
     pub events: Vec<JobEvent>,
-    /// The members whose machines have left that launch for a later one, which began because it lacks them. Nobody else
-    /// may take their places in it.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub moved: Vec<(LaunchId, String)>,
 }
 
 /// Where the record is kept. Only one master may write to it at a time.
@@ -85,7 +81,6 @@ impl Record {
             corpus,
             epochs,
             events,
-            moved: Vec::new(),
         }
     }
 

@@ -261,9 +261,6 @@ pub struct LastLaunch {
     /// How many of those there had been when this folder's worker was given the vote. Zero until it has been.
     #[serde(default)]
     pub voted_after: usize,
-    /// This one is of one machine, and began while that one waited for it. See `launch::loan`.
-    #[serde(default)]
-    pub lender: Option<Box<LastLaunch>>,
 }
 
 impl LastLaunch {

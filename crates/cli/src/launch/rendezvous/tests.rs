@@ -192,7 +192,6 @@ fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
         follows,
         handovers: Vec::new(),
         voted_after: 0,
-        lender: None,
     };
     Arrival { last: Some(last), ..arrival(number, "2:4") }
 }
