@@ -21,8 +21,11 @@ That first went by the launch's first members, so a job that had begun on one ma
 Two facts do. A launch knows [which launches it has taken over from](bug-an-earlier-launch-went-on.md), so the folders of a job fall into lines. And a folder notes whether another line was running beside it as it began.
 The job is the line that was there first, or by 0.1.0's notes that of the lowest number. The rank chooses only among the folders of its last launch, for machines that have several `run`s.
 
-The second line may still be the job, launched again beside a leftover by machines of which none remembered that. So each machine tells the head of such a line, if it has reached at least the first one's epoch.
+The second line may still be the job, launched again beside a leftover by machines of which none remembered that. So each machine tells the head of such a line, unless it is of one machine and has not reached the first one's epoch.
 If it has as many members as the new launch but other names, and as many machines remember it, the launch is refused and names both folders. In any other case the choice costs at most a slice's fetch.
+
+At first any line that was behind was passed over. A tester of `run` tried two machines alone, began the job before those trials had exited, and let it shrink to the two. Its next launch took the trials' folders,
+and so other slices (`trial_was_there_first`, `test_trials_that_were_there_first_and_read_more_epochs_do_not_pass_for_the_job`). The cost is that such a launch is refused, also where the line that is behind was a trial.
 
 The tests are `test_a_survivor_passes_over_*`, `test_a_job_that_*` and `test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their_slices_differ` in `tests/test_run.py`.
 

@@ -410,6 +410,27 @@ def test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their
         assert train(site.launch("b"), 3, corpus) == ["w0"]
 
 
+def test_trials_that_were_there_first_and_read_more_epochs_do_not_pass_for_the_job(site, corpus):
+    trials = []
+    for host in "bc":
+        trials += site.launch(host)
+        train(trials[-1:], 3, corpus)
+        site.new_port()
+
+    def members():
+        command = ["reshuffle", "status", job[0].dir / "run-1/master", "--json"]
+        return json.loads(subprocess.check_output(command))["members"]
+
+    flags = ["--machines", "2:3", "--evict-after", "5s"]
+    job = [site.start(host, *flags, "--machine-rank", rank) for rank, host in enumerate("bac")]
+    train(job, 0, corpus)
+    job.pop(1).cut_power()
+    wait_until(lambda: len(members()) == 2, "it is evicted")
+    assert train(job, 1, corpus) == ["w0", "w2"]
+    finish(job + trials)
+    assert_refused_by_all(site.launch("bc", command=["true"]), "hold separate launches of this job")
+
+
 def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):
     def start(rank):
         return site.start("ab"[rank], NNODES="1:2", NODE_RANK=rank, PET_RDZV_CONF="last_call_timeout=1")

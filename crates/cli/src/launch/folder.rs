@@ -127,7 +127,8 @@ impl MachineFolder {
         self.last_launch().filter(|own| own.job == theirs.job && !own.is_in_line_with(theirs))?;
         let release = JobRecord::read(&open_workers_disk(path).ok()??).ok()??.state.release?;
         let own_epoch = self.workers_state().and_then(|state| Some(state.release?.epoch));
-        (Some(release.epoch) >= own_epoch).then(|| Rival {
+        let was_tried_alone = release.members.count() == 1 && Some(release.epoch) < own_epoch;
+        (!was_tried_alone).then(|| Rival {
             folders: [&self.path, path].map(|it| it.display().to_string()),
             members: release.members,
         })
