@@ -24,5 +24,7 @@ and the head's took it to answer for that launch, so nobody waited. A machine no
 
 **Other credentials.** The same tester gave the later launch new ones. No master answered it, and since both used etcd it went on: it ended the job, or with another `--etcd-job` ran beside it.
 Now etcd counts only under the same name, and a master that turns the credentials down is waited for while its launch leads there (`test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials`).
+That also waited for a leftover that could never go on, as a tester of `run` found (`leftover_with_old_credentials`). One [whose head has come, with half of its members](bug-a-leftover-held-a-launch-up.md), is not waited for
+(`test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for`).
 
 **Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`, `other_path_ends_the_job`.

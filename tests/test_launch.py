@@ -236,6 +236,20 @@ def test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials(
     assert [machine.process.poll() for machine in others] == [None, None]
 
 
+def test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for(
+    site, corpus, etcd, tmp_path
+):
+    for folder in ("old", "new"):
+        subprocess.run(["reshuffle", "credentials", tmp_path / folder], check=True)
+    flags = ["--masters", 3, "--senders", 3, "--etcd", etcd.url, "--credentials"]
+    train(first := site.launch("abc", *flags, "old"), 0, corpus)
+    for machine in first[:2]:
+        machine.cut_power()
+    time.sleep(8)  # The leftover takes the lead in etcd.
+    site.new_port()
+    train(site.launch("ab", *flags, "new", "--launch-timeout", "30s"), 1, corpus)
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):
