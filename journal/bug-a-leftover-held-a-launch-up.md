@@ -18,6 +18,8 @@ though its head might live and take machines in. Now, unless the head has come, 
 One that refuses them is given the 7 s that a restart may take. A master that is out of reach from the start is [what is left](bug-an-earlier-launch-went-on.md) of another bug.
 
 **Cost.** Those 7 s, after a launch that evicts and was not seen to end, if its head's folder does not come. With no etcd, a launch beside such a one's frozen master needs `--replace`.
+So does one whose earlier master's machine is switched off during the wait, or else it gives up and must be started again, as a tester of `run` found (`switched_off_while_awaited`).
+To go on after 7 s out of reach cured that, but let both launches go on if a cut began just then, so the wait stays.
 
 **Tests.** In tests/test_launch.py: `test_a_minority_of_an_earlier_launch_*`, `test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers` and `test_*_does_not_pass_for_a_lost_head`.
 
