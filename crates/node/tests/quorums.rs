@@ -1070,6 +1070,18 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
 }
 
 #[test]
+fn a_master_that_misses_a_worker_names_the_other_job_that_holds_it_up() {
+    let mut stage = Stage::new(3, Default::default());
+    for (link, name) in [(W0, "w0"), (W1, "w1")] {
+        stage.greet_as(link, name, WORKER, listing_two(Voter::default()));
+    }
+    let call = RollCall { ahead: Some("m1".into()), is_other_job_ahead: true, ..answered() };
+    stage.report_roll_call(&[W0, W1].repeat(10), call);
+    let blocked = stage.status().next.and_then(|next| next.blocked);
+    assert!(blocked.is_some_and(|line| line.contains("m1 has another job")));
+}
+
+#[test]
 fn a_master_tells_a_worker_of_another_whether_it_misses_that_name() {
     let mut stage = elected(3);
     stage.hang_up(W2);

@@ -61,7 +61,8 @@ impl Master {
         } else if hears_majority {
             self.lack_of_disk(&overdue)
         } else {
-            (self.has_waited_long(now) && !self.is_idle_standby()).then(|| self.advice_without_quorum(now))
+            let is_stuck = self.has_waited_long(now) || self.other_job_ahead(now).is_some();
+            (is_stuck && !self.is_idle_standby()).then(|| self.advice_without_quorum(now))
         };
         if let (Some(line), None) = (&objection, &self.eviction_withheld) {
             self.record.note(now, clipped(line.clone()));

@@ -357,6 +357,16 @@ pub(super) mod tests {
         assert!(probing(false).prefers(GATHERED_AFTER, 1, &other, false));
     }
 
+    /// The job has grown. The workers of a new one, beside an earlier job that misses their names, look the same.
+    #[test]
+    #[ignore = "a known issue"]
+    fn wiped_first_members_leave_a_master_that_has_guessed_for_the_one_that_leads_their_job() {
+        let (mut search, mut other) = (probing(false), Standing { job: JobId([1; 16]), ..standing(true) });
+        (other.progress.serial, other.ballot.master) = (3, 1);
+        search.note_answer(PROBE_OWN_ADDRESS_AFTER, 0, Standing { waits_with_most: true, ..standing(false) });
+        assert!(search.prefers(ms(30_000), 1, &other, false));
+    }
+
     #[test]
     fn a_new_jobs_workers_do_not_go_to_an_earlier_job_unless_they_are_few_and_it_misses_them() {
         for (waits_with_most, does_without_the_asker) in [(false, false), (false, true), (true, false)] {
