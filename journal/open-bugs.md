@@ -35,7 +35,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it` | The first master has saved that another begins the job, and [nothing takes that back](bug-quorums-that-had-forgotten.md). |
 | `a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped` | Its master [cannot be told from a replacement that has guessed at its job](bug-a-standby-began-another-job.md), whose other master has fallen silent. |
 | `a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address` | A few workers whose names that job misses [cannot be told from its own, wiped](bug-a-new-jobs-workers-served-an-old-one.md), which must go back to it. |
-| `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` | [Only the leader's record says that a quorum has saved the removal](bug-removing-a-majority.md). A mark in the roster, which workers keep, is left to try. |
+| `the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted` | They [look like workers on old disks](bug-removing-a-majority.md#the-leader-lost-its-record), whose job has taken the others back since. |
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
