@@ -68,8 +68,10 @@ We first let no master that has had a term begin a job alone. But then a new job
 So a first master that has heard from no node since is as good as wiped.
 
 With four masters, one of them not running, one new job in 300 hung: its workers left the master that had sent the note for one that ranked higher. They now stay for 5 s (`nodes_stay_for_a_while_with_a_master_that_is_about_to_begin_the_job`).
-To stay for good left them divided between two such masters in the simulation. A worker that leaves in the very moment of the note can still make such a job wait for every master, as `status` then says.
-The master that it left may have other workers and be about to claim a term, so its answer cannot take the note back. `a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it` is expected to fail.
+To stay for good left them divided between two such masters in the simulation. A worker that leaves in the very moment of the note still made such a job wait for every master.
+The master that it left may have other workers and be about to claim a term, so its answer cannot take the note back. So the worker goes back: a node at an unused master goes to one that has sent such a note, once for each note, and stays for 5 s.
+That changes only where nodes are, and no rule for beginning a job (`nodes_go_back_once_to_a_master_that_they_left_as_it_was_about_to_begin_the_job`, `a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it`).
+If that master is lost meanwhile, it may have begun the job, so the wait is then right.
 
 **Cost.** A round trip and a sync at each master as a job with standbys begins. A new job in an earlier one's first master's folder waits for every master, or for `keep --force`.
 

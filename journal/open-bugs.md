@@ -32,7 +32,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it` | The first master has saved that another begins the job, and [nothing takes that back](bug-quorums-that-had-forgotten.md). |
 | `a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped` | Its master [cannot be told from a replacement that has guessed at its job](bug-a-standby-began-another-job.md), whose other master has fallen silent. |
 | `a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address` | A few workers whose names that job misses [cannot be told from its own, wiped](bug-a-new-jobs-workers-served-an-old-one.md), which must go back to it. |
 | `the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted` | They [look like workers on old disks](bug-removing-a-majority.md#the-leader-lost-its-record), whose job has taken the others back since. |

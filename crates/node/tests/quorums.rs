@@ -1132,9 +1132,9 @@ fn a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_
     assert!(stage.status().leads);
 }
 
-/// The worker leaves the second master just as its note is saved at the first, and comes there. A fourth is not running.
+/// The worker leaves the second master just as its note is saved at the first, comes there, and goes back.
+/// A fourth is not running.
 #[test]
-#[ignore = "a known issue"]
 fn a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it() {
     let config = MasterConfig { incarnation: 2, ..config(1) };
     let mut second = Stage::start(config, None, AnyLedger { is_shared: false });
@@ -1147,7 +1147,19 @@ fn a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_be
     let is_first = !first.standing_told_to(W0).has_heard_of_another;
     first.report_roll_call(&[W0], RollCall { is_first, ..silent_standby() });
     first.answer_polls(&[W0]);
-    assert!(first.status().leads);
+    assert!(!first.status().leads);
+    first.probe(W0, &mut second);
+    let answer = second.standing_told_to(LinkId(99));
+    assert!(
+        answer.is_unused() && !answer.has_heard_of_another && answer.voided.is_some_and(|it| it.0.1 == 0)
+    );
+    first.hang_up(W0);
+    second.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+    let voided = second.probe(RESTARTED, &mut first);
+    let is_first = !first.standing_told_to(LinkId(99)).has_heard_of_another;
+    second.report_roll_call(&[RESTARTED], RollCall { is_first, voided, ..silent_standby() });
+    second.answer_polls(&[RESTARTED]);
+    assert!(second.status().leads);
 }
 
 /// With etcd, they may have been removed without their knowing, and etcd have gone back since.

@@ -41,6 +41,8 @@ pub struct Search {
     /// Of the present master, and since when it has had a quorum or lacked one.
     present: Option<(Standing, Time)>,
     trial_ends: Time,
+    /// The last master's note, that it is about to begin the job, for which the node has gone there.
+    followed_note: Option<Voided>,
 }
 
 impl Search {
@@ -179,6 +181,16 @@ impl Search {
         }
         if other.is_standby || other.ballot.master == present.ballot.master {
             return false;
+        }
+        // The node has left that one just as it was about to begin the job, which no other may now. The rest are still there.
+        if let (None, Some((note @ Voided(_, 0), _))) = (present.voided, other.voided)
+            && present.is_unused()
+            && other.is_unused()
+            && !other.has_heard_of_another
+            && self.followed_note.replace(note) != Some(note)
+        {
+            self.trial_ends = now + TRY_FOR;
+            return true;
         }
         // A master of another run would turn this one's workers away, however far it has got.
         if other.rank() > present.rank() && (other.has_quorum || !other.is_unrelated_to(&present)) {
@@ -396,6 +408,21 @@ pub(super) mod tests {
         higher.ballot.master = 1;
         search.set_standing(ms(1), Standing { voided: Some((Voided(1, 0), None)), ..standing(false) });
         assert_eq!([ms(2), ms(2) + TRY_FOR].map(|now| search.prefers(now, 1, &higher, true)), [false, true]);
+    }
+
+    #[test]
+    fn nodes_go_back_once_to_a_master_that_they_left_as_it_was_about_to_begin_the_job() {
+        let (mut search, mut higher) = (Search::default(), standing(false));
+        higher.ballot.master = 1;
+        let noted = Standing { voided: Some((Voided(1, 0), None)), ..standing(false) };
+        search.set_standing(ms(0), higher);
+        assert!(!search.prefers(ms(1), 1, &Standing { has_heard_of_another: true, ..noted }, true));
+        assert!(search.prefers(ms(1), 1, &noted, true));
+        search.stop(&mut Outbox::default());
+        search.set_standing(ms(2), noted);
+        assert_eq!([ms(3), ms(3) + TRY_FOR].map(|now| search.prefers(now, 0, &higher, true)), [false, true]);
+        search.set_standing(ms(4) + TRY_FOR, higher);
+        assert!(!search.prefers(ms(5) + TRY_FOR, 1, &noted, true), "some may be unable to reach it");
     }
 
     #[test]
