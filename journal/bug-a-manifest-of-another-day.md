@@ -20,6 +20,10 @@ A master whose record is blank takes the digest, and the scheme unless one is na
 and starts again in the same process, so that the election knows nothing of this. Half or fewer have no say (`half_of_two_has_no_say`), or one leftover folder would choose a new job's shuffle. Nor has anyone under `reshuffle run`, whose launch decides.
 `reshuffle up` takes the scheme from its workers' folders (`up_forgets_the_scheme`).
 
+**Why half cannot have a say.** Take a job of two with `--scheme ring`. In one history the machine of the master and `w1` is replaced, and the new master is given no scheme. In another the operator ends the job, misses `w0`,
+empties the other folders, and begins a new job with the default scheme. The same commands are run on the same disks in both, so nothing that the master hears differs: not the seal, nor that `w0` has run throughout.
+The first needs `ring`. In the second that would give the new job an old one's epoch, and slices that it did not ask for. So the master waits, and says what differs. The same goes for a manifest.
+
 **Cost.** A manifest that was set aside stays in the cache. A sender of the wrong corpus lists it before it exits. A blank master whose workers have another corpus lists its own again and again, for at most a tenth of its time, and answers nobody meanwhile.
 
 **Tests.** `tests/test_replacements.py`.

@@ -19,6 +19,8 @@ And a master that was waiting for etcd to elect it did not count as ahead.
 That takes the first listed master's folder and every worker's, and is [the same as with a corpus that has not changed](bug-quorums-that-had-forgotten.md).
 
 **Cost.** A new job that lists the address of another that runs begins 13 s later. It waits if that one has no quorum, and for every master if an earlier job's running nodes list one of its own. It goes on once those are stopped and all its own masters answer, or after `keep --force`: the master has saved what it heard.
+It cannot forget that once the calls have ceased. They also cease when a power cut takes its own job's nodes, whose workers may then come back wiped while the master that knows stays down.
+Nor would a farewell from each node do, since a job is also stopped in good order to be resumed.
 If two jobs list each other's masters, the new one waits, and [its nodes stay with it](bug-a-new-jobs-workers-served-an-old-one.md).
 If the master that guessed is listed first, the workers wait with it until it is stopped or has the job's manifest.
 

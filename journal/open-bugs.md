@@ -39,7 +39,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
-| `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). |
+| `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). No fix is possible. |
 | `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` | Workers that call only the standby [may be processes that were replaced](bug-a-leader-out-of-reach-kept-its-lease.md). A fix was undone for that. |
 | `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` | It [looks like the next run in an emptied etcd](bug-a-snapshot-from-before-the-job.md), which a standby that was left over must not overwrite. A fix was undone for that. |
 | `wiped_first_members_leave_a_master_that_has_guessed_for_the_one_that_leads_their_job` | They [cannot be told from a new job's workers](bug-a-new-jobs-workers-served-an-old-one.md) whose names an earlier job misses. |
