@@ -228,6 +228,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A relay of the job before inflated the figures](bug-a-leftover-relay-inflated-the-figures.md)
 - [A blank master was taken for a new job's with a typo](bug-a-blank-master-was-taken-for-a-typo.md)
 - [A master and a worker on old disks served the past](bug-a-restored-head-served-the-past.md)
+- [A leader that woke answered for the job](bug-a-woken-leader-answered-the-operator.md)
 - [Masters on slow disks were never elected](bug-slow-masters-were-never-elected.md)
 - [A restarted worker was evicted too soon](bug-evicted-too-soon.md)
 

@@ -1462,3 +1462,14 @@ fn a_master_with_no_record_resumes_from_half_of_the_folders_with_no_operator() {
 fn a_new_job_does_not_resume_one_that_has_left_half_of_its_folders() {
     assert!(!tells_of_an_epoch(&with_folders(2, 4)));
 }
+
+#[test]
+fn a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again() {
+    let mut stage = leading(3);
+    stage.stall(Duration::from_secs(10), &[W0, W1, W2]);
+    assert!(!stage.status().leads);
+    send_heartbeats(&mut stage, &[W0, W1, W2], 2);
+    assert!(!stage.status().leads);
+    stage.answer_polls(&[W0, W1, W2]);
+    assert!(stage.status().leads);
+}

@@ -33,7 +33,8 @@ pub struct Status {
     /// The addresses that workers list, if those are several.
     #[serde(default)]
     pub masters: Vec<String>,
-    /// The master that says this has won its term, and hears a quorum of the workers.
+    /// The master that says this has won its term, and hears a quorum of the workers. If it has stood still and they
+    /// list other masters, they have voted for it since.
     pub leads: bool,
     /// The membership of epochs not yet released.
     pub members: Membership,

@@ -44,6 +44,8 @@ pub struct Election {
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
+    /// When it last woke from a pause in which another may have taken over.
+    woke_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,7 @@ impl Election {
             fresh_start: None,
             round,
             confirmed: None,
+            woke_at: None,
         }
     }
 
@@ -311,6 +314,30 @@ impl Master {
             self.election.round.state = RoundState::Due;
         }
         is_fresh
+    }
+
+    /// What it tells operators. After a long pause it has old heartbeats, so only a round shows that it still leads.
+    pub(super) fn is_sure_to_lead(&self, now: Time) -> bool {
+        let Election { confirmed, woke_at, .. } = self.election;
+        self.election.is_won()
+            && self.hears_quorum(now)
+            && !self.may_have_slept_through_a_takeover(now)
+            && confirmed.map(|(_, began)| began) >= woke_at
+    }
+
+    pub(super) fn doubt_lead_after_a_pause(&mut self, now: Time) {
+        if self.may_have_slept_through_a_takeover(now) {
+            self.election.woke_at = Some(now);
+            if self.election.phase != Phase::Waiting {
+                self.election.call_for_a_round();
+            }
+        }
+    }
+
+    /// Workers bear twice this much silence, but a cut may have come first.
+    fn may_have_slept_through_a_takeover(&self, now: Time) -> bool {
+        now > self.decided_at + 2 * SILENT_AFTER
+            && self.workers.values().any(|slot| slot.votes.knows_other_masters)
     }
 
     /// Whether this master leads, and its last round has a quorum among the voters that no operator has removed.

@@ -277,6 +277,7 @@ impl Master {
         // A master that was itself paused must not blame the silence on everybody else.
         if now > self.decided_at + callers::SILENT_AFTER {
             self.discount_own_pause(now);
+            self.doubt_lead_after_a_pause(now);
         } else {
             self.count_silence(now, now.saturating_sub(self.decided_at));
         }

@@ -26,7 +26,7 @@ impl Master {
     pub(super) fn status(&self, now: Time) -> Status {
         let mut status = self.record.status();
         status.master_incarnation = Some(self.ballot().master);
-        status.leads = self.election.is_won() && self.hears_quorum(now);
+        status.leads = self.is_sure_to_lead(now);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
         let link_bytes = self.accounts.total(self.record.state.open_serial()).link_bytes;
