@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, Strays, default_staging_root};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::{
@@ -36,7 +36,7 @@ use crate::{
     advice::Adviser,
     cluster::claim_port,
     corpus::{CorpusSpec, describe_validation},
-    indexing, logging,
+    host, indexing, logging,
     units::show_bytes,
 };
 
@@ -52,6 +52,9 @@ struct Findings {
     stranger: Stranger,
     indexing: Option<JoinHandle<Result<Manifest>>>,
     manifest: Option<Manifest>,
+    has_tried_to_keep: bool,
+    /// The manifest, if the folder had no room for its copy.
+    unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
     /// The disks of which the user has heard what the forecast says.
@@ -67,7 +70,8 @@ enum Progress {
 
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
-    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<Start> {
+    /// Also returns a manifest that has yet to be [kept](Self::keep).
+    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<(Start, Option<Manifest>)> {
         let mut found = Findings::default();
         let mut start = self.await_the_others(meeting, &mut found)?;
         let offered = start.roles.0.pop_if(|(kind, _)| start.is_late && *kind == NodeKind::Master);
@@ -120,7 +124,7 @@ impl Launch {
                 }
             }
         }
-        Ok(start)
+        Ok((start, found.unkept))
     }
 
     /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
@@ -245,8 +249,7 @@ impl Launch {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
         let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
-        let is_new = found.manifest.is_none();
-        if is_new && found.indexing.is_none() {
+        if found.manifest.is_none() && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
             let earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
             let index = move || launch.index(&roles, &earlier_jobs);
@@ -262,6 +265,22 @@ impl Launch {
             let spec = self.args.job.resuming(recorded).spec(manifest);
             Job { id: spec.id(), scheme: spec.scheme }
         };
+        // New machines remember no scheme, and the default may have changed with the transport.
+        if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
+            && let Some((_, etcd)) = self.args.named_in_etcd()?
+        {
+            match etcd.at_any_member(Etcd::record) {
+                Ok(record) => earlier_jobs.extend(record.map(|record| EarlierJob {
+                    job: Job { id: record.state.spec.id(), scheme: record.state.spec.scheme },
+                    origin: None,
+                    machines: *machines,
+                })),
+                Err(line) if roles.has_first_master() => {
+                    return Ok(Progress::Awaits(format!("etcd; {line}")));
+                }
+                Err(_) => {}
+            }
+        }
         let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
         // Only the head's own machine knows that the others' votes are real.
         let is_outvoted = own.is_some_and(|own| own.job != job && request.may_mean(under, &own));
@@ -279,8 +298,13 @@ impl Launch {
             }
             found.advised_on.clone_from(disks);
         }
-        if is_new {
-            self.keep(manifest)?;
+        if !found.has_tried_to_keep {
+            found.has_tried_to_keep = true;
+            match self.keep(manifest) {
+                // The last job's samples may take the room, and go only once the launch starts.
+                Err(error) if host::is_of_a_full_disk(&error) => found.unkept = Some(manifest.clone()),
+                outcome => outcome?,
+            }
         }
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
@@ -390,7 +414,13 @@ impl Launch {
         }
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
-            indexing::check_given(&corpus, &path)?;
+            match indexing::check_given(&corpus, &path) {
+                // Its rules cannot be tried on a corpus that is out of reach, and a job must be able to go on.
+                Err(CorpusError::NoCorpus { .. })
+                    if Manifest::open(&path)
+                        .is_ok_and(|given| earlier_jobs.iter().any(|it| self.resumes(it, &given))) => {}
+                outcome => outcome?,
+            }
             // A sender that has a manifest would wait for the folder to come back.
             if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
                 ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
@@ -398,7 +428,7 @@ impl Launch {
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_moved_corpus(&corpus, &manifest, earlier_jobs)?;
+                self.check_corpus_on_resume(&corpus, &manifest, earlier_jobs)?;
                 indexing::stage(&corpus, &manifest)?;
             }
             manifest
@@ -430,32 +460,37 @@ impl Launch {
     }
 
     /// A job that resumes may never read its corpus, and so would pass its samples off as those of any other.
-    fn check_moved_corpus(
+    fn check_corpus_on_resume(
         &self,
         corpus: &CorpusSpec,
         given: &Manifest,
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
-        let resumes =
-            |it: &&EarlierJob| self.args.job.resuming(Some(it.job.scheme)).spec(given).id() == it.job.id;
-        let places = earlier_jobs.iter().filter(resumes).filter_map(|it| it.origin.as_ref()?.corpus.clone());
-        let (places, here) = (Vec::from_iter(places), self.request().origin.corpus);
-        if places.is_empty() || here.is_some_and(|here| places.contains(&here)) {
+        let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
+        if resumed.is_empty() {
             return Ok(());
         }
-        let options = IndexOptions { refresh: true, has_begun: true, ..corpus.index_options() };
-        let path = corpus.default_manifest_path().with_added_extension("joining");
-        ensure!(
-            indexing::index(&corpus.location, &path, &options)?.digest() == given.digest(),
-            "{} is the manifest of another corpus than {}; drop --manifest, or give that corpus's",
-            given.path().display(),
-            corpus.location
-        );
-        Ok(())
+        // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
+        let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
+        let here = self.request().origin.corpus;
+        let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
+        let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
+        let check = || indexing::check_files(corpus, given, strays);
+        indexing::outlasting_outages(|| false, check).map_err(|error| match error {
+            CorpusError::Changed { name, change, .. } => anyhow!(
+                "{name} {change} after {} was made; undo that, or give the --manifest of the corpus as it is now",
+                given.path().display()
+            ),
+            error => error.into(),
+        })
+    }
+
+    fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
+        self.args.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
     }
 
     /// Keeps a copy of the manifest for the nodes.
-    fn keep(&self, manifest: &Manifest) -> Result<()> {
+    pub(super) fn keep(&self, manifest: &Manifest) -> Result<()> {
         self.folder.keep_manifest(&self.manifest_path())?;
         let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
         ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
