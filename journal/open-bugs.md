@@ -36,18 +36,18 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
-| `a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it` | The first master has saved that another begins the job, and [nothing takes that back](bug-quorums-that-had-forgotten.md). |
 | `a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped` | Its master [cannot be told from a replacement that has guessed at its job](bug-a-standby-began-another-job.md), whose other master has fallen silent. |
 | `a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address` | A few workers whose names that job misses [cannot be told from its own, wiped](bug-a-new-jobs-workers-served-an-old-one.md), which must go back to it. |
-| `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` | [Only the leader's record says that a quorum has saved the removal](bug-removing-a-majority.md). A mark in the roster, which workers keep, is left to try. |
+| `the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted` | They [look like workers on old disks](bug-removing-a-majority.md#the-leader-lost-its-record), whose job has taken the others back since. |
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
-| `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). |
+| `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). No fix is possible. |
 | `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` | Workers that call only the standby [may be processes that were replaced](bug-a-leader-out-of-reach-kept-its-lease.md). A fix was undone for that. |
 | `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` | It [looks like the next run in an emptied etcd](bug-a-snapshot-from-before-the-job.md), which a standby that was left over must not overwrite. A fix was undone for that. |
 | `a_control_message_shows_any_flipped_bit` | They have [no checksum of their own](bug-a-flipped-bit-stalled-a-job.md). |
+| `wiped_first_members_leave_a_master_that_has_guessed_for_the_one_that_leads_their_job` | They [cannot be told from a new job's workers](bug-a-new-jobs-workers-served-an-old-one.md) whose names an earlier job misses. |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |

@@ -500,21 +500,44 @@ fn the_few_go_on_as_well_under_a_later_leader_that_has_seen_the_removal_saved() 
     assert!(stage.status().leads);
 }
 
-#[test]
-#[ignore = "a known issue"]
-fn the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record() {
+/// Whether a blank master is elected by `w0` alone, which passes on what it was told after so many had saved the removal.
+fn the_few_elect_a_blank_master(savers: usize, w0: Voter, call: RollCall) -> bool {
     let mut stage = leading(3);
     stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
-    [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    [W0, W1][..savers].iter().for_each(|&link| stage.say(link, &stage.having_saved(link)));
     let copy = JobState { roster: stage.roster_of(W0), ..record().state };
+    let confirmed_minority = stage.standing_told_to(W0).confirmed_minority;
     let mut blank = Stage::new(3, Default::default());
-    for link in [W0, RESTARTED] {
-        blank.greet_as(link, "w0", remembering(Some(copy.clone()), None), listing_two(caught_up_in(RUN, 1)));
-    }
+    blank.greet_as(RESTARTED, "w0", remembering(Some(copy), None), listing_two(w0));
     send_heartbeats(&mut blank, &[RESTARTED], 6);
-    blank.report_roll_call(&[RESTARTED], answered());
+    blank.report_roll_call(&[RESTARTED], RollCall { confirmed_minority, ..call });
     blank.answer_polls(&[RESTARTED]);
-    assert!(blank.status().leads, "{:?}", blank.status().next.and_then(|next| next.blocked));
+    blank.status().leads
+}
+
+#[test]
+fn the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record() {
+    assert!(the_few_elect_a_blank_master(2, caught_up_in(RUN, 1), answered()));
+    assert!(!the_few_elect_a_blank_master(1, caught_up_in(RUN, 1), answered()));
+    assert!(!the_few_elect_a_blank_master(2, caught_up_in(RUN, 1), silent_standby()));
+}
+
+/// It may be back on an old disk, and the job have gone on with those who were removed.
+#[test]
+#[ignore = "a known issue"]
+fn the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted() {
+    assert!(the_few_elect_a_blank_master(2, Voter::default(), answered()));
+}
+
+/// So processes that were replaced do not vouch for a removal.
+#[test]
+fn a_blank_standby_tells_of_the_votes_that_it_has_voided_unasked() {
+    let (mut standby, voided) = (Stage::new(3, Default::default()), Voided(RUN + 1, 1));
+    let passed_on = Some((standby.status().spec.id(), voided, None));
+    for (link, voided) in [(LinkId(98), passed_on), (LinkId(99), None)] {
+        standby.say(link, &ToMaster::AskStanding { voided, follows: None, worker: None });
+    }
+    assert_eq!(standby.standing_told_to(LinkId(99)).voided, Some((voided, None)));
 }
 
 #[test]
@@ -1070,6 +1093,18 @@ fn a_blank_master_that_a_node_of_another_job_lists_does_not_begin_its_own_while_
 }
 
 #[test]
+fn a_master_that_misses_a_worker_names_the_other_job_that_holds_it_up() {
+    let mut stage = Stage::new(3, Default::default());
+    for (link, name) in [(W0, "w0"), (W1, "w1")] {
+        stage.greet_as(link, name, WORKER, listing_two(Voter::default()));
+    }
+    let call = RollCall { ahead: Some("m1".into()), is_other_job_ahead: true, ..answered() };
+    stage.report_roll_call(&[W0, W1].repeat(10), call);
+    let blocked = stage.status().next.and_then(|next| next.blocked);
+    assert!(blocked.is_some_and(|line| line.contains("m1 has another job")));
+}
+
+#[test]
 fn a_master_tells_a_worker_of_another_whether_it_misses_that_name() {
     let mut stage = elected(3);
     stage.hang_up(W2);
@@ -1097,9 +1132,9 @@ fn a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_
     assert!(stage.status().leads);
 }
 
-/// The worker leaves the second master just as its note is saved at the first, and comes there. A fourth is not running.
+/// The worker leaves the second master just as its note is saved at the first, comes there, and goes back.
+/// A fourth is not running.
 #[test]
-#[ignore = "a known issue"]
 fn a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_begin_it() {
     let config = MasterConfig { incarnation: 2, ..config(1) };
     let mut second = Stage::start(config, None, AnyLedger { is_shared: false });
@@ -1112,7 +1147,19 @@ fn a_new_job_begins_though_its_workers_have_left_the_master_that_was_about_to_be
     let is_first = !first.standing_told_to(W0).has_heard_of_another;
     first.report_roll_call(&[W0], RollCall { is_first, ..silent_standby() });
     first.answer_polls(&[W0]);
-    assert!(first.status().leads);
+    assert!(!first.status().leads);
+    first.probe(W0, &mut second);
+    let answer = second.standing_told_to(LinkId(99));
+    assert!(
+        answer.is_unused() && !answer.has_heard_of_another && answer.voided.is_some_and(|it| it.0.1 == 0)
+    );
+    first.hang_up(W0);
+    second.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+    let voided = second.probe(RESTARTED, &mut first);
+    let is_first = !first.standing_told_to(LinkId(99)).has_heard_of_another;
+    second.report_roll_call(&[RESTARTED], RollCall { is_first, voided, ..silent_standby() });
+    second.answer_polls(&[RESTARTED]);
+    assert!(second.status().leads);
 }
 
 /// With etcd, they may have been removed without their knowing, and etcd have gone back since.
@@ -1414,4 +1461,15 @@ fn a_master_with_no_record_resumes_from_half_of_the_folders_with_no_operator() {
 #[ignore = "a known issue"]
 fn a_new_job_does_not_resume_one_that_has_left_half_of_its_folders() {
     assert!(!tells_of_an_epoch(&with_folders(2, 4)));
+}
+
+#[test]
+fn a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again() {
+    let mut stage = leading(3);
+    stage.stall(Duration::from_secs(10), &[W0, W1, W2]);
+    assert!(!stage.status().leads);
+    send_heartbeats(&mut stage, &[W0, W1, W2], 2);
+    assert!(!stage.status().leads);
+    stage.answer_polls(&[W0, W1, W2]);
+    assert!(stage.status().leads);
 }

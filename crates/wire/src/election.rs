@@ -123,7 +123,13 @@ pub struct RollCall {
     pub term: Term,
     /// All that have answered have saved that votes are [void](Voided) up to this term.
     pub voided: Option<Term>,
+    /// The last that a master has told it of, unless one has voided its vote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_minority: Option<ElectorateKey>,
 }
+
+/// The serial of a release, and a digest of a roster.
+pub type ElectorateKey = (u64, u64);
 
 /// Asks a worker to promise the order's term, and to accept the proposal if there is one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -155,7 +161,7 @@ pub struct Standing {
     /// It has no quorum, though most of its members are with it. It does not announce a change of this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_with_most: bool,
-    /// Its record may be an old one: since it started it has won no election, and most voters have yet to show theirs.
+    /// Its record may be an old one: it has no quorum, and has won no election since it started.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unproven: bool,
     /// In answer to a worker: no member has that name, or the one that has is there.
@@ -169,7 +175,11 @@ pub struct Standing {
     /// [Of its roster](crate::job_state::Roster::signed_off).
     #[serde(default)]
     pub signed_off: (Term, u64),
-    /// In its own run. In answer to a node that has passed one on, in that one's run.
+    /// Its roster leaves under half of the voters, and a quorum has saved that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_minority: Option<ElectorateKey>,
+    /// In its own run. In answer to a node that has passed one on, in that one's run. In answer to any other, in the
+    /// last run that has one, if its own has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voided: Option<(Voided, Option<Seal>)>,
     pub ballot: Ballot,

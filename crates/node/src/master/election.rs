@@ -44,6 +44,8 @@ pub struct Election {
     round: Round,
     /// The number and the start of the last round that showed this master to lead.
     confirmed: Option<(u64, Time)>,
+    /// When it last woke from a pause in which another may have taken over.
+    woke_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,7 @@ impl Election {
             fresh_start: None,
             round,
             confirmed: None,
+            woke_at: None,
         }
     }
 
@@ -149,15 +152,6 @@ impl Master {
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
-    /// Any release or confirmed change is on the disks of most voters, so one of those that have come would have shown it.
-    fn is_unproven(&self) -> bool {
-        let run = self.record.state.roster.run;
-        let has_shown = |slot: &&WorkerSlot| slot.rights.is_voter && slot.votes.brought_run == Some(run);
-        !self.election.has_ever_won
-            && !self.record.is_blank()
-            && self.workers.values().filter(has_shown).count() * 2 <= self.electorate.voters().len()
-    }
-
     pub(super) fn standing(&self, now: Time) -> Standing {
         let has_quorum = self.hears_quorum(now);
         Standing {
@@ -167,13 +161,17 @@ impl Master {
             has_quorum,
             waits_with_most: !has_quorum && self.hears_most_members(now),
             does_without_the_asker: false,
-            is_unproven: !has_quorum && self.is_unproven(),
+            is_unproven: !has_quorum && !self.election.has_ever_won && !self.record.is_blank(),
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
             has_heard_of_another: self.has_heard_of_another_than(self.record.state.roster.run),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
+            confirmed_minority: self
+                .record
+                .confirmed_minority
+                .filter(|_| self.record.is_minority_confirmed()),
             voided: self.sealed_void(self.record.state.roster.run),
             ballot: self.ballot(),
         }
@@ -316,6 +314,30 @@ impl Master {
             self.election.round.state = RoundState::Due;
         }
         is_fresh
+    }
+
+    /// What it tells operators. After a long pause it has old heartbeats, so only a round shows that it still leads.
+    pub(super) fn is_sure_to_lead(&self, now: Time) -> bool {
+        let Election { confirmed, woke_at, .. } = self.election;
+        self.election.is_won()
+            && self.hears_quorum(now)
+            && !self.may_have_slept_through_a_takeover(now)
+            && confirmed.map(|(_, began)| began) >= woke_at
+    }
+
+    pub(super) fn doubt_lead_after_a_pause(&mut self, now: Time) {
+        if self.may_have_slept_through_a_takeover(now) {
+            self.election.woke_at = Some(now);
+            if self.election.phase != Phase::Waiting {
+                self.election.call_for_a_round();
+            }
+        }
+    }
+
+    /// Workers bear twice this much silence, but a cut may have come first.
+    fn may_have_slept_through_a_takeover(&self, now: Time) -> bool {
+        now > self.decided_at + 2 * SILENT_AFTER
+            && self.workers.values().any(|slot| slot.votes.knows_other_masters)
     }
 
     /// Whether this master leads, and its last round has a quorum among the voters that no operator has removed.
