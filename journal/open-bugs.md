@@ -31,6 +31,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `test_a_lost_worker_is_evicted_after_the_others_have_restarted` | A worker that has just started cannot vouch for the past, since [its disk may be an old one](bug-quorums-that-had-forgotten.md). |
+| `test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk` | It [looks like a power cut after which one machine stays down](bug-a-restored-head-served-the-past.md#still-open), when released slices must be served. |
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped` | [Nobody is left to say](bug-slice-of-a-former-leader.md) that it was replaced. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |

@@ -277,19 +277,16 @@ def test_a_replacement_with_no_record_evicts_a_dead_worker_once_a_majority_follo
     assert_whole(cluster.epoch(1, ["w0", "w1"]), corpus)
 
 
-def test_after_a_power_cut_a_lost_machine_takes_an_operator_and_released_slices_are_then_served(up, corpus):
-    """Until then the job may have gone on with `w2` alone, and the master be back on an old disk."""
+def test_after_a_power_cut_released_slices_are_served_and_a_lost_machine_takes_an_operator(up, corpus):
     cluster = up(3, *EVICTING)
     keys = cluster.epoch(0)["w0"].keys
     for name in cluster.nodes:
         cluster.kill(name)
     for name in cluster.nodes.keys() - {"w2"}:
         cluster.restart(name)
-    advice = await_advice(cluster)
-    assert not any(slices_within(cluster, 0, ["w0", "w1"], 1))
-    subprocess.run(advice, check=True)
     part = cluster.connect("w0").epoch(0, PATIENCE_S)
     assert list(part) == [corpus[key] for key in keys]
+    subprocess.run(await_advice(cluster), check=True)
     assert_whole(cluster.epoch(1, ["w0", "w1"]), corpus)
 
 
@@ -890,37 +887,58 @@ def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_
     assert earlier.worker_status("w0")["presence"] == "absent"
 
 
-@pytest.mark.parametrize("removed_return", [False, True])
-def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come(
-    up, corpus, tmp_path, removed_return
-):
-    cluster, head = up(4), ["m0", "w0"]
-    removed, rest = (["w2", "w3"], ["w0", "w1"]) if removed_return else (["w3"], ["w0", "w1", "w2"])
-    cluster.epoch(1)
-    for name in (returning := removed if removed_return else []):
+def snapshot_the_head(cluster, backup):
+    for name in ("m0", "w0"):
         cluster.kill(name)
-    for name in head:
-        cluster.kill(name)
-        shutil.copytree(cluster.nodes[name]["dir"], tmp_path / name, ignore=shutil.ignore_patterns("*.sock"))
+        shutil.copytree(cluster.nodes[name]["dir"], backup / name, ignore=shutil.ignore_patterns("*.sock"))
         cluster.restart(name)
-    if not removed_return:
-        cluster.epoch(2)
-    cluster.command("members", "remove", *removed)
-    cluster.epoch(3, rest)
-    for name in {"m0", "r0", "s0", *cluster.workers} - {*returning}:
-        cluster.kill(name)
-    for name in head:
+
+
+def restore_the_head(cluster, backup):
+    for name in ("m0", "w0"):
         shutil.rmtree(cluster.nodes[name]["dir"])
-        shutil.move(tmp_path / name, cluster.nodes[name]["dir"])
-    for name in ("r0", "s0", *head, *returning):
+        shutil.move(backup / name, cluster.nodes[name]["dir"])
+    for name in ("r0", "s0", "m0", "w0"):
         cluster.restart(name)
     wait_until(lambda: cluster.worker_status("w0").get("presence") == "live", "w0 has come")
+
+
+def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come(
+    up, corpus, tmp_path
+):
+    cluster = up(4)
+    cluster.epoch(1)
+    snapshot_the_head(cluster, tmp_path)
+    cluster.epoch(2)
+    cluster.command("members", "remove", "w3")
+    cluster.epoch(3, rest := ["w0", "w1", "w2"])
+    for name in ("m0", "r0", "s0", *cluster.workers):
+        cluster.kill(name)
+    restore_the_head(cluster, tmp_path)
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 6)
     assert cluster.connect("w0").job() is None
-    for name in rest[1:]:
+    for name in ("w1", "w2"):
         cluster.restart(name)
     assert_whole(cluster.epoch(1, rest), corpus)
+
+
+def test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk(
+    up, tmp_path
+):
+    cluster, removed = up(4), ["w2", "w3"]
+    cluster.epoch(1)
+    for name in removed:
+        cluster.kill(name)
+    snapshot_the_head(cluster, tmp_path)
+    cluster.command("members", "remove", *removed)
+    cluster.epoch(3, ["w0", "w1"])
+    for name in ("m0", "r0", "s0", "w0", "w1"):
+        cluster.kill(name)
+    for name in removed:
+        cluster.restart(name)
+    restore_the_head(cluster, tmp_path)
+    assert not any(slices_within(cluster, 1, ["w0"], 20))
 
 
 def test_the_few_that_a_removal_has_left_go_on_after_the_leader_has_lost_its_folder(up, corpus):

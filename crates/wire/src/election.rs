@@ -161,7 +161,7 @@ pub struct Standing {
     /// It has no quorum, though most of its members are with it. It does not announce a change of this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_with_most: bool,
-    /// Its record may be an old one: it has no quorum, and has won no election since it started.
+    /// Its record may be an old one: since it started it has won no election, and most voters have yet to show theirs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unproven: bool,
     /// In answer to a worker: no member has that name, or the one that has is there.

@@ -152,6 +152,15 @@ impl Master {
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
+    /// Any release or confirmed change is on the disks of most voters, so one of those that have come would have shown it.
+    fn is_unproven(&self) -> bool {
+        let run = self.record.state.roster.run;
+        let has_shown = |slot: &&WorkerSlot| slot.rights.is_voter && slot.votes.brought_run == Some(run);
+        !self.election.has_ever_won
+            && !self.record.is_blank()
+            && self.workers.values().filter(has_shown).count() * 2 <= self.electorate.voters().len()
+    }
+
     pub(super) fn standing(&self, now: Time) -> Standing {
         let has_quorum = self.hears_quorum(now);
         Standing {
@@ -161,7 +170,7 @@ impl Master {
             has_quorum,
             waits_with_most: !has_quorum && self.hears_most_members(now),
             does_without_the_asker: false,
-            is_unproven: !has_quorum && !self.election.has_ever_won && !self.record.is_blank(),
+            is_unproven: !has_quorum && self.is_unproven(),
             has_settled_workers: self
                 .members()
                 .any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER),
