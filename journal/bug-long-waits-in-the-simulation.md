@@ -28,6 +28,12 @@ A first read whose sample was in one waited 15 s behind all the others. Fetches 
 Meanwhile a worker fetches at most 4 MiB a round trip, which costs time where the corpus is far away. To fetch such a sample a second time, urgently, would have broken the promise of the same bytes.
 This too only thins the tail. With the limit at 10 s in place of 15, 7 of 1,000 such jobs fail, where 17 did.
 
+Seed 1084022266 was a tenth, under multicast on a fabric that loses and forges, found by a sweep at 5f73be9b. A read's sample was lost, and its fetch queued at a sender. After each fetch the stream has a turn of as many bytes, which repairs made
+more than twice as long. So urgent fetches waited over 20 s, in part for the turns that ordinary ones had earned. An urgent fetch now follows an ordinary one at once, and the stream then has its turn:
+`an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_stream`, in `tests/sent_bursts.rs`. The stream loses at most every other turn, in an early start only.
+With that alone the seed passes at 5f73be9b. It had since drifted, and passed anyway. The tail is hardly thinner: with the limit at a tenth of a pass, 45 of 300 such jobs fail where 52 did, and at an eighth, 4 of 120 where 3 did.
+To count as urgent every fetch that a read waits for, beyond two a worker, was tried first. The seed then failed at another read, and that was dropped.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.

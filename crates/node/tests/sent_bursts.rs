@@ -578,6 +578,19 @@ fn in_an_early_start_a_fetch_does_not_wait_out_the_long_turn_of_an_earlier_strea
 }
 
 #[test]
+fn an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_stream() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    rig.tell(RELAY, &fetch(1));
+    rig.obey_all(pursue_early().into_iter().chain([send(0..SEGMENTS)]));
+    for ticket in [2, 3] {
+        let wanted = FetchList { samples: vec![ticket as u32], span: None, is_urgent: true };
+        rig.tell(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
+    }
+    assert_eq!(rig.let_cross(&mut 0).0[..3], [Purpose::Fetch, Purpose::Fetch, Purpose::Stream]);
+}
+
+#[test]
 fn a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });

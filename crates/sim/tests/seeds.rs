@@ -158,6 +158,12 @@ fn a_read_in_an_early_start_waits_for_under_a_quarter_of_a_pass() {
     assert_eq!(run(1_294_000_359).err(), None);
 }
 
+/// Urgent fetches waited out the stream's turn after ordinary ones, which repairs made long.
+#[test]
+fn a_read_in_an_early_start_on_a_bad_fabric_waits_for_under_a_quarter_of_a_pass() {
+    assert_eq!(run(1_084_022_266).err(), None);
+}
+
 #[test]
 fn announcements_to_many_workers_leave_room_on_a_slow_link() {
     for seed in [1_007_030_435, 1_007_141_159] {

@@ -33,7 +33,7 @@ impl<T> FairQueue<T> {
         *self = Self::new(self.most_in_a_row);
     }
 
-    fn urgent_is_next(&self) -> bool {
+    pub fn urgent_is_next(&self) -> bool {
         !self.urgent.is_empty() && (self.urgent_in_a_row < self.most_in_a_row || self.ordinary.is_empty())
     }
 }

@@ -142,6 +142,10 @@ impl FetchServer {
         }
     }
 
+    pub fn urgent_is_next(&self) -> bool {
+        self.queue.urgent_is_next()
+    }
+
     pub fn is_encoding(&self) -> bool {
         self.queue.is_encoding()
     }

@@ -98,6 +98,7 @@ pub struct Sender {
     watchdog: ReadWatchdog,
     /// The last answer to a fetch, and how much of the stream has gone since.
     fetched_bytes: usize,
+    was_fetch_urgent: bool,
     streamed_since_bytes: usize,
     stream_bytes: u64,
     last_report: SenderReport,
@@ -125,6 +126,7 @@ impl Sender {
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
             fetched_bytes: 0,
+            was_fetch_urgent: false,
             streamed_since_bytes: 0,
             stream_bytes: 0,
             last_report: SenderReport::default(),
@@ -289,10 +291,14 @@ impl Sender {
         // In an early start trainers wait for what is fetched just as they do for the stream.
         let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
-            let is_fetches_turn =
-                self.streamed_since_bytes >= stream_share * self.fetched_bytes || !self.stream.has_ready();
+            // A read does not pay for a fetch that nobody waited for.
+            let is_urgent = self.fetches.urgent_is_next();
+            let is_fetches_turn = is_urgent && !self.was_fetch_urgent
+                || self.streamed_since_bytes >= stream_share * self.fetched_bytes
+                || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
-                (self.fetched_bytes, self.streamed_since_bytes) = (bytes, 0);
+                (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
+                    (bytes, is_urgent, 0);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
                 self.streamed_since_bytes += bytes;
                 self.stream_bytes += bytes as u64;

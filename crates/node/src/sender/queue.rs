@@ -92,6 +92,10 @@ impl<T> SendQueue<T> {
         self.ready.peek().map(|(item, _)| item)
     }
 
+    pub fn urgent_is_next(&self) -> bool {
+        self.ready.urgent_is_next()
+    }
+
     pub fn pop_ready(&mut self) -> Option<T> {
         let (item, bytes) = self.ready.pop()?;
         self.ready_bytes -= bytes;
