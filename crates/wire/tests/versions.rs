@@ -98,6 +98,22 @@ fn an_unknown_field_cannot_exhaust_the_stack() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_control_message_shows_any_flipped_bit() {
+    fn check<M: Message>(message: M) {
+        let body = body_of(&message);
+        for bit in 0..body.len() * 8 {
+            let mut damaged = body.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(message::decode::<M>(&damaged).is_err(), "bit {bit} goes unseen");
+        }
+    }
+    check(directive());
+    check(hello());
+    check(ToMaster::Worker(report()));
+}
+
+#[test]
 fn another_version_is_recognised_whatever_follows_it() {
     fn check<M: Message + PartialEq + std::fmt::Debug>(message: M, ours: Protocol) {
         let mut body = body_of(&message);

@@ -11,6 +11,8 @@ from itertools import chain
 from typing import Any, NamedTuple, Protocol
 
 import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import callers, is_called_from
@@ -138,12 +140,7 @@ class FirstStep:
 
     @uncompiled
     def __init__(self) -> None:
-        # PyTorch keeps no list of optimizers, but each refers to its class. `gc.get_objects` would also hold
-        # on to a tuple that another thread is still filling, which then fails.
-        classes: list[type] = [Optimizer, *EMBEDDINGS]
-        for kind in classes:
-            classes += kind.__subclasses__()
-        found = gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
+        found = _referrers(Optimizer, *EMBEDDINGS)
         optimizers = {id(it): it for it in found if issubclass(type(it), Optimizer)}.values()
         self._optimizers = [weakref.ref(it) for it in optimizers]
         embeddings = (vars(it) for it in found if issubclass(type(it), EMBEDDINGS))
@@ -200,7 +197,7 @@ class FirstStep:
     def _gradients(self) -> set[tuple[int, int]]:
         """Which there are, and how often each has been written to."""
         gradients = (getattr(it, "grad", None) for it in self._parameters())
-        return _versions([it for it in gradients if it is not None])
+        return {(id(it), it._version) for it in gradients if it is not None}
 
 
 class UpdatesByHand:
@@ -210,12 +207,13 @@ class UpdatesByHand:
         self._count = 0
         self._trained: list[weakref.ref[Any]] | None = None
         self._weights: Checksums = {}
-        self._has_missed_one = False
+        self._has_missed_one = self._has_stepped = False
 
-    def watch(self) -> None:
+    def watch(self, has_stepped: bool) -> None:
         """Goes on, or after a step begins anew with the weights that the next backward pass reaches."""
         with WORK_LOCK:
             self._trained, self._has_missed_one = self._trained if self._weights else None, False
+            self._has_stepped |= has_stepped
             step_watch().observers.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -229,7 +227,7 @@ class UpdatesByHand:
     def see_work(self, losses: Iterable[Any] | None) -> None:
         if losses is None:
             if self._trained:
-                self._weights = {}
+                self._weights, self._has_stepped = {}, True
                 step_watch().observers.discard(self)
             return
         self._trained = self._trained or [weakref.ref(it) for it in _leaves(losses)]
@@ -237,8 +235,10 @@ class UpdatesByHand:
         self._has_missed_one |= self._have_changed()
 
     def count(self) -> int:
-        if self._weights:
-            self._count += self._have_changed()
+        if self._weights and self._have_changed():
+            # Beside an optimizer that steps, it may only be a clamp or a norm.
+            self._count += not self._has_stepped
+            self._has_missed_one |= self._has_stepped
         return self._count
 
     @uncompiled
@@ -246,6 +246,27 @@ class UpdatesByHand:
         trained = (weights for it in self._trained or () if (weights := it()) is not None)
         before, self._weights = self._weights, _weights(trained)
         return _differ(before, self._weights)
+
+
+@uncompiled
+def has_unsynchronized_gradients() -> bool:
+    """Whether DDP's latest pass ran under `no_sync`, so that a step now would part the replicas."""
+    apart = (it for it in _ddp_models() if not vars(it).get("require_forward_param_sync", True))
+    return any(it.grad is not None for model in apart for it in model.parameters())
+
+
+def _ddp_models() -> list[Any]:
+    found = _referrers(DistributedDataParallel)
+    return [it for it in found if issubclass(type(it), DistributedDataParallel) and "reducer" in vars(it)]
+
+
+def _referrers(*kinds: type) -> list[Any]:
+    """All objects of these classes, among others. PyTorch keeps no list, but each refers to its class."""
+    classes = list(kinds)
+    for kind in classes:
+        classes += kind.__subclasses__()
+    # `gc.get_objects` would also hold on to a tuple that another thread is still filling, which then fails.
+    return gc.get_referrers(*classes) + (_held_by_callers() if gc.get_freeze_count() else [])
 
 
 def _held_by_callers() -> list[Any]:
@@ -319,33 +340,10 @@ def last_gradients() -> list[Any] | None:
 
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
-    """False under FSDP, where a rank sees only its shards, and all must answer alike."""
-    groups = vars(last_optimizer())["param_groups"]
-    if any(hasattr(it, "_fsdp_flattened") for group in groups for it in group["params"]):
+    """False among several ranks, which must answer alike though their gradients may differ."""
+    if _is_recorded() or (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
         return False
-    return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
-
-
-class LeftGradients:
-    """Those that wait for a step as a pass ends."""
-
-    @uncompiled
-    def __init__(self, are_of_a_whole_step: bool) -> None:
-        self.are_of_a_whole_step = are_of_a_whole_step
-        self._versions, self._steps = _versions(last_gradients() or []), count_steps()
-
-    @uncompiled
-    def were_dropped(self) -> bool | None:
-        """Ask before the next backward pass. None if that does not show."""
-        if not self._versions or _is_recorded() or (gradients := last_gradients()) is None:
-            return None
-        if count_steps() != self._steps or self._versions & _versions(gradients):
-            return False
-        return all(_is_plain(it) and not it.any() for it in gradients)
-
-
-def _versions(gradients: list[Any]) -> set[tuple[int, int]]:
-    return {(id(it), it._version) for it in gradients}
+    return any(_is_plain(it) and not it.isfinite().all() for it in gradients)
 
 
 def last_optimizer() -> object:
