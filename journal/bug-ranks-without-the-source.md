@@ -3,14 +3,14 @@
 Found by a tester of the clients. Cases: `ray_ranks_without_the_source`, `ray_replicas_part_by_len`.
 
 **How it showed.** Under Ray, after a resume from an epoch's end whose last batch had had no step, the ranks on the head got a short pass of their own and the others a long one. The job hung, at every retry.
-Once [`len` went by the source too](bug-a-last-step-never-came.md), only the head's ranks took a resumed epoch's last step, and the replicas parted.
+While [`len` went by the source too](bug-a-last-step-never-came.md), only the head's ranks took a resumed epoch's last step, and the replicas parted.
 
 **Cause.** [The source decides](bug-a-resume-cost-an-epoch.md) which it is, and Ray sends a function to other machines without its file.
 
 **Fix.** When ranks exchange their workers' names, each also names the callers' files that it lacks. Those that have such a file then send it. If none has, all judge alike too.
 The driver's machine often has no Train worker, so `reshuffle.ray.TorchConfig` also sends its script to each.
 A tester of this fix found a machine with an earlier version of the file (`ray_stale_copy_of_the_script`). So ranks compare digests, and all do without a file of which they have different versions. The driver's script replaces a worker's.
-Bytecode would need no exchange, but it differs with each version of Python, and three judgements now rest on the source.
+Bytecode would need no exchange, but it differs with each version of Python.
 
 **Cost.** The callers' files are read when a dataset learns its ranks, and there is one more collective call if any is missing. A dataset that is given `local=` asks no group, and so shares nothing.
 
@@ -19,4 +19,4 @@ Bytecode would need no exchange, but it differs with each version of Python, and
 ## Still open
 
 Ranks that are given `local=`. That argument promises to ignore the group, and one rank alone may make such a dataset, so an exchange could hang.
-To go by no source there would make the ranks agree, but every such loop would then [miss its last step](bug-a-last-step-never-came.md), also where all have the file. Neither has been tried.
+To go by no source there would make the ranks agree, but every such loop would then [miss the batches that wait for a step after it](bug-a-resume-cost-an-epoch.md), also where all have the file. Neither has been tried.

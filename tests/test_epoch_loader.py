@@ -1023,18 +1023,14 @@ def step_at_the_length_under_no_sync(rank, socket):
     for batch in islice(loader, 4):
         model(**batch)["loss"].backward()
         loop.step()
-    state = loader.state_dict()
-    for has_a_helper in (False, True):
-        loader.load_state_dict(state)
-        for number, batch in enumerate(loader, 1):
-            is_last = not has_a_helper and number == len(loader)
-            with nullcontext() if is_last or syncs(number, len(loader)) else model.no_sync():
-                model(**batch)["loss"].backward()
-            if number % 4 == 0 or number == len(loader):
-                loop.step()
-        assert has_a_helper or loop.model.weight.grad is None
-        torch.distributed.all_gather_object(weights := [None] * 2, loop.model.weight.item())
-        assert weights[0] == weights[1]
+    loader.load_state_dict(loader.state_dict())
+    for number, batch in enumerate(loader, 1):
+        with nullcontext() if syncs(number, len(loader)) else model.no_sync():
+            model(**batch)["loss"].backward()
+        if number % 4 == 0 or number == len(loader):
+            loop.step()
+    torch.distributed.all_gather_object(weights := [None] * 2, loop.model.weight.item())
+    assert weights[0] == weights[1]
 
 
 def test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized(up, tmp_path):

@@ -4,7 +4,6 @@ A state is right if it lies behind every sample that has reached the weights, an
 """
 
 import copy
-import inspect
 import json
 import os
 from contextlib import nullcontext
@@ -926,50 +925,10 @@ def by_its_index(loader, train):
         train(batch, i + 1 == len(loader))
 
 
-def by_a_name(loader, train):
-    last = len(loader) - 1
-    assert len(loader) == 13
+def by_its_pass(loader, train):
+    length = loader.next_pass_length()
     for i, batch in enumerate(loader):
-        train(batch, i >= last)
-
-
-def behind_a_bar(loader, train):
-    bar = tqdm(loader, disable=True)
-    for number, batch in enumerate(bar, start=1):
-        train(batch, len(loader) == number)
-
-
-class Prefetching:
-    def __init__(self, loader):
-        self.loader = loader
-
-    def __len__(self):
-        return len(self.loader)
-
-    def __iter__(self):
-        return fetch_ahead(self.loader, 1)
-
-
-def behind_a_wrapper(loader, train):
-    by_its_index(Prefetching(loader), train)
-
-
-def behind_a_bar_with_a_name(loader, train):
-    bar = tqdm(enumerate(loader), total=len(loader), disable=True)
-    for i, batch in bar:
-        train(batch, i == len(loader) - 1)
-
-
-def under_another_name(loader, train):
-    with tqdm(loader, disable=True) as active:
-        for i, batch in enumerate(active):
-            train(batch, i == len(loader) - 1)
-
-
-def by_a_range(loader, train):
-    batches = iter(loader)
-    for i in range(len(loader)):
-        train(next(batches), i == len(loader) - 1)
+        train(batch, i + 1 == length)
 
 
 def from_where_it_resumed(loader, train):
@@ -998,13 +957,6 @@ def skipping_turns(loader, train):
             train(next(batches), i == len(loader) - 1)
 
 
-def by_a_count_of_its_own(loader, train):
-    left = len(loader)
-    for batch in loader:
-        left -= 1
-        train(batch, left == 0)
-
-
 def expect_a_last_step(dataset, epoch):
     """The loop steps on every fourth batch and on the last, and drops what is left. It resumes in epoch 0."""
     loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
@@ -1026,22 +978,19 @@ def expect_a_last_step(dataset, epoch):
 @pytest.mark.parametrize(
     "epoch",
     [
-        *(by_its_index, by_a_name, behind_a_bar, behind_a_wrapper, by_a_range),
-        *(behind_a_bar_with_a_name, under_another_name),
-        *(from_where_it_resumed, adding_where_it_resumed, moving_its_index, skipping_turns),
+        by_its_pass,
+        from_where_it_resumed,
+        adding_where_it_resumed,
+        moving_its_index,
+        skipping_turns,
     ],
 )
-def test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length(dataset, epoch):
+def test_a_resumed_loop_may_find_its_last_batch_by_the_length_of_its_pass(dataset, epoch):
     expect_a_last_step(dataset, epoch)
 
 
-def test_a_resumed_loop_may_count_down_from_the_loaders_length(dataset):
-    expect_a_last_step(dataset, by_a_count_of_its_own)
-
-
-def test_a_resumed_loop_with_no_source_may_find_its_last_batch_by_the_loaders_length(dataset):
-    exec(compile(inspect.getsource(by_its_index), "nowhere.py", "exec"), names := {})
-    expect_a_last_step(dataset, names["by_its_index"])
+def test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length(dataset):
+    expect_a_last_step(dataset, by_its_index)
 
 
 def test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step(dataset):
@@ -1061,19 +1010,6 @@ def test_a_length_that_serves_all_epochs_is_a_whole_ones(dataset):
             if number == length:
                 ends.append(number)
     assert ends == [13]
-
-
-def test_a_wrapper_that_keeps_the_length_gets_a_whole_epochs(dataset):
-    class Keeping(Prefetching):
-        length = 0
-
-        def __len__(self):
-            self.length = self.length or len(self.loader)
-            return self.length
-
-    loader = Keeping(resumed_with_waiting_batches(dataset))
-    by_its_index(loader, lambda *_: None)
-    assert loader.length == 13
 
 
 def test_an_update_by_hand_may_change_a_single_weight(dataset):

@@ -10,7 +10,6 @@ from dataclasses import asdict, dataclass
 from itertools import islice
 from typing import Any
 
-import torch
 from torch.utils.data import DataLoader, SequentialSampler
 from torch.utils.weak import WeakIdKeyDictionary
 
@@ -21,13 +20,12 @@ from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._extent import Extent, current_extent
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._length import PassLoop, loop_that_ends_by_length
-from reshuffle.torch._loader import Consumer, callers, current_consumer
+from reshuffle.torch._loader import Consumer, current_consumer
 from reshuffle.torch._passes import PEEK_BATCHES
 from reshuffle.torch._private import uncompiled
 from reshuffle.torch._readers import Pass, Position, Reader, Readers
 from reshuffle.torch._source import is_start_of_a_loop
-from reshuffle.torch._steps import has_unsynchronized_gradients, last_optimizer
+from reshuffle.torch._steps import last_optimizer
 from reshuffle.torch._stock_lightning import Resume, current_resume
 
 # The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
@@ -66,15 +64,11 @@ class EpochLoader:
         self._loaded: Position | None = None
         # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
         self._loop_epoch = 0
-        self._ended_epoch: int | None = None  # that earlier one
         self._awaits_loop = False  # from a resume until a loop starts at `next_epoch`
         # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
         self._is_read_for_training: Callable[[], bool] | None = None
         self._first: _FirstBatches | None = None
         self._has_met_lightning = False
-        # The length of the latest pass that each line of the program began.
-        self._lengths: dict[tuple[str, int], int] = {}
-        self._counted_by: PassLoop | None = None
 
     @property
     def next_epoch(self) -> int:
@@ -96,20 +90,8 @@ class EpochLoader:
         self.set_epoch(epoch)
 
     def __len__(self) -> int:
-        """The batches in a whole epoch, also when a resume leaves fewer.
-
-        Only a loop that finds its last batch by this number, counting from its first, gets that of its pass.
-        """
-        if self._is_led or torch.compiler.is_compiling() or not (loop := loop_that_ends_by_length()):
-            return self._length
-        if loop.has_begun:
-            lengths = (self._lengths.get((loop.file, line)) for line in loop.header)
-            length = next(filter(None, lengths), self._length)
-            return length if length == self._length or self._may_mark_the_end() else self._length
-        length = self.next_pass_length() if self._loaded else self._length
-        if loop.lines:
-            self._counted_by, self._lengths[loop.file, loop.header.start] = loop, length
-        return length
+        """The batches in a whole epoch, also when a resume leaves fewer."""
+        return self._length
 
     def set_epoch(self, epoch: int) -> None:
         """Makes the next pass read this epoch. Needed only to jump, or after a pass that stopped early.
@@ -150,10 +132,7 @@ class EpochLoader:
         self._move_past_finished(current_consumer())
         if not (self._is_led or self._has_met_lightning) and (resume := current_resume()):
             self._meet(resume)
-        epoch, length = self._next_epoch(), self._length_from(self._open())
-        self._lengths |= {(it.f_code.co_filename, it.f_lineno): length for it in callers()}
-        if self._counted_by and not self._counted_by.is_running():
-            self._counted_by = None
+        epoch = self._next_epoch()
         yield from self._rest_of_epoch()
         # Batches that had had no step lead the pass of the epoch that the loop had come to.
         while epoch < self._loop_epoch:
@@ -229,7 +208,6 @@ class EpochLoader:
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
         self._awaits_loop = True
-        self._ended_epoch = position.epoch if loop_epoch else None
         if position.is_at_step:
             self._readers.expect_steps()
         if position.is_over:
@@ -250,7 +228,7 @@ class EpochLoader:
 
     def _state(self) -> Position:
         if (epoch := self._readers.epoch_in_use()) is None:
-            epoch = self._start.epoch + self._has_left_its_pass()
+            epoch = self._start.epoch + (self._pass is not None and self._readers.has_been_left(self._pass))
         return self._position().with_loop_epoch(max(epoch, self._loop_epoch))
 
     def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
@@ -272,17 +250,6 @@ class EpochLoader:
     def _length_from(self, current: Pass) -> int:
         whole = self._most_batches() or self._length
         return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
-
-    def _may_mark_the_end(self) -> bool:
-        """Not of an epoch whose end the loop has seen, nor if it has not prepared for a step there."""
-        if self._start.epoch == self._ended_epoch and not self._loop_epoch:
-            return False
-        is_through = self._pass is not None and self._readers.has_worked_through(self._pass)
-        return not (is_through and has_unsynchronized_gradients())
-
-    def _has_left_its_pass(self) -> bool:
-        is_counted_out = self._counted_by is not None and not self._counted_by.is_running()
-        return self._pass is not None and self._readers.has_been_left(self._pass, is_counted_out)
 
     def _next_epoch(self) -> int:
         self._catch_up()

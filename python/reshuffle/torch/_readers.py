@@ -112,7 +112,7 @@ class Reader:
     @property
     def is_long(self) -> bool:
         """Whether it is known to be more than a peek."""
-        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self.is_worked_through
+        return self.trained > 0 or self.taken > PEEK_BATCHES or self.has_run_out or self._is_worked_through
 
     @property
     def has_read_on(self) -> bool:
@@ -120,7 +120,7 @@ class Reader:
         return self.taken > PEEK_BATCHES or (self.extent is Extent.WHOLE and self.pace.has_worked)
 
     @property
-    def is_worked_through(self) -> bool:
+    def _is_worked_through(self) -> bool:
         """Whether each batch of the pass has had a backward pass. A single one may have been a warm-up's."""
         has_all = self.taken == len(self.over.turns) and (self.taken > 1 or self.over.is_counted)
         return has_all and self.pace.passes >= self.taken - len(self.failed)
@@ -311,18 +311,10 @@ class Readers:
     def is_being_read(self, over: Pass) -> bool:
         return any(it.is_open and it.taken < len(over.turns) for it in self._of(over))
 
-    def has_been_left(self, over: Pass, is_counted_out: bool) -> bool:
-        """Whether the loop has finished the pass, and is not still at its last batch.
-
-        One that `is_counted_out` has ended, though it may have left its iterator open.
-        """
+    def has_been_left(self, over: Pass) -> bool:
+        """Whether the loop has finished the pass, and is not still at its last batch."""
         at_last_batch = (it for it in self._of(over) if it.taken == len(over.turns) and not it.has_run_out)
-        is_at_it = any((it.is_open and not is_counted_out) or it.was_cut_short() for it in at_last_batch)
-        return self.has_finished(over) and not is_at_it
-
-    def has_worked_through(self, over: Pass) -> bool:
-        """Whether even the last batch has had its backward pass."""
-        return any(it.is_worked_through and not it.pace.has_new_batches for it in self._of(over))
+        return self.has_finished(over) and not any(it.is_open or it.was_cut_short() for it in at_last_batch)
 
     def has_begun(self, over: Pass) -> bool:
         return any(it.is_long for it in self._of(over))

@@ -12,7 +12,6 @@ from typing import Any, NamedTuple, Protocol
 
 import torch
 import torch.distributed as dist
-from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from reshuffle.torch._loader import callers, is_called_from
@@ -246,18 +245,6 @@ class UpdatesByHand:
         trained = (weights for it in self._trained or () if (weights := it()) is not None)
         before, self._weights = self._weights, _weights(trained)
         return _differ(before, self._weights)
-
-
-@uncompiled
-def has_unsynchronized_gradients() -> bool:
-    """Whether DDP's latest pass ran under `no_sync`, so that a step now would part the replicas."""
-    apart = (it for it in _ddp_models() if not vars(it).get("require_forward_param_sync", True))
-    return any(it.grad is not None for model in apart for it in model.parameters())
-
-
-def _ddp_models() -> list[Any]:
-    found = _referrers(DistributedDataParallel)
-    return [it for it in found if issubclass(type(it), DistributedDataParallel) and "reducer" in vars(it)]
 
 
 def _referrers(*kinds: type) -> list[Any]:
