@@ -64,6 +64,10 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
+| `test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so` | It takes a call that broke off for [a master that may have a job](bug-a-sender-waited-for-the-wrong-corpus.md), and keeps that answer while no master runs. |
+| `test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries` | It [tries the other `--corpus-rules` next](bug-a-sender-waited-for-the-wrong-corpus.md), which mostly give the same manifest, and so takes the flag for the cause. |
+| `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` | Its master [waits for the job's corpus](bug-a-master-with-no-manifest-exited-on-a-changed-file.md), and `up` for that master. |
+| `a_leader_that_hears_nobody_between_many_short_pauses_does_not_say_that_it_leads` | Such a pause is not counted against the heartbeats, yet is too short to [call for a vote](bug-a-woken-leader-answered-the-operator.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |

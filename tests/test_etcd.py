@@ -559,6 +559,7 @@ def test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_r
     list_masters(job, job.nodes["m1"]["address"])
     assert all(slices_within(job, 2, job.workers, 40))
     check_epoch(job, corpus, 2)
+    assert etcd.value("/leader") == "m1"
 
 
 def test_replaced_workers_that_reach_only_a_standby_do_not_take_the_lead_there(job, etcd, corpus, tmp_path):

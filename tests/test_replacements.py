@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -301,6 +302,48 @@ def test_a_sender_with_no_manifest_waits_for_a_mount_beside_a_master_that_does(u
 
 def test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs(up, tmp_path):
     reboot_the_head_before_the_mount(up, tmp_path, "s0")
+
+
+def exit_code_within(seconds, process):
+    try:
+        return process.wait(seconds)
+    except subprocess.TimeoutExpired:
+        process.terminate()
+        process.wait()
+        return None
+
+
+def test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as master:
+        master.settimeout(PATIENCE_S)
+        address = f"127.0.0.1:{master.getsockname()[1]}"
+        sender = subprocess.Popen(["reshuffle", "sender", "--master", address, "--corpus", tmp_path / "typo"])
+        with master.accept()[0] as call:
+            call.recv(1)
+    assert exit_code_within(30, sender) == 2
+
+
+def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "s0", "--manifest", manifest := tmp_path / "own.manifest")
+    with open(f"{manifest}.other-rules.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        restart(cluster, "s0")
+        wait_until(lambda: has_open(cluster.nodes["s0"]["pid"], lock.name), "s0 tries the other rules")
+        undo()
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.stop()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    add_a_file(corpus, tmp_path / "corpus")
+    argv = ["reshuffle", "up", "--corpus", tmp_path / "corpus", "--dir", cluster.run, "--workers", "3"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):

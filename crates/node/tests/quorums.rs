@@ -1473,3 +1473,11 @@ fn a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again
     stage.answer_polls(&[W0, W1, W2]);
     assert!(stage.status().leads);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_leader_that_hears_nobody_between_many_short_pauses_does_not_say_that_it_leads() {
+    let mut stage = leading(3);
+    (0..10).for_each(|_| stage.stall(Duration::from_millis(1600), &[]));
+    assert!(!stage.status().leads);
+}
