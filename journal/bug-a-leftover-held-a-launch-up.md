@@ -14,14 +14,11 @@ The new launch began, the head gave the places of the machines that had left to 
 a machine does not wait for masters that all miss its worker.
 
 **A wait that was skipped.** Found by CI: the test of this bug passed once under load, while it was open. One call that no master answered within 5 s had put the earlier launch out of the way,
-though its head might live and take machines in. Now, unless the head has come, a master that takes a call and says nothing is waited for like one that answers. So is one that has answered before, until it refuses calls or has been out of reach for 7 s.
-One that refuses them is given the 7 s that a restart may take. A master that is out of reach is [what is left](bug-an-earlier-launch-went-on.md) of another bug.
-
-At first one that had answered was waited for however long it was out of reach. A tester of `run` switched its machine off, as the line had asked, and the launch gave up, though the same line then went on at once
-(`test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off`). A cut during the wait looks the same, and now counts as one before it does.
+though its head might live and take machines in. Now, unless the head has come, a master that takes a call and says nothing is waited for like one that answers. So is one that has answered before, until it refuses calls.
+One that refuses them is given the 7 s that a restart may take. A master that is out of reach from the start is [what is left](bug-an-earlier-launch-went-on.md) of another bug.
 
 **Cost.** Those 7 s, after a launch that evicts and was not seen to end, if its head's folder does not come. With no etcd, a launch beside such a one's frozen master needs `--replace`.
 
 **Tests.** In tests/test_launch.py: `test_a_minority_of_an_earlier_launch_*`, `test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers` and `test_*_does_not_pass_for_a_lost_head`.
 
-**Cases.** `leftover_blocks_launch`, `paused_master_passes_for_a_lost_head`, `switched_off_while_awaited`.
+**Cases.** `leftover_blocks_launch`, `paused_master_passes_for_a_lost_head`.

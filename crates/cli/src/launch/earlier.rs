@@ -5,7 +5,7 @@
 //! unless it can rule the earlier one out. See `journal/bug-an-earlier-launch-went-on.md`.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     net::SocketAddr,
     thread,
     time::{Duration, Instant},
@@ -33,22 +33,9 @@ const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
 pub struct Earlier {
     outlook: Outlook,
     is_out_of_the_way: bool,
-    /// The masters that have taken a call, and have not been found gone or lost since.
-    living: BTreeMap<SocketAddr, Living>,
+    /// The masters that have taken a call, and have not been found gone since.
+    living: BTreeSet<SocketAddr>,
     masters_gone_since: Option<Instant>,
-}
-
-struct Living {
-    took_a_call_at: Instant,
-    unanswered_calls: u32,
-}
-
-impl Living {
-    /// One call may go unanswered as a machine is switched off. A master that has left more is paused, and will take
-    /// none once its queue of them is full.
-    fn is_lost(&self) -> bool {
-        self.unanswered_calls < 2 && self.took_a_call_at.elapsed() >= GONE_AFTER
-    }
 }
 
 impl Earlier {
@@ -145,15 +132,8 @@ impl Earlier {
         let replies = last.call_masters(security, false);
         for (master, reply) in last.masters.iter().zip(&replies) {
             match reply {
-                Reply::Report(_) | Reply::Mute => {
-                    let before = self.living.get(master).map_or(0, |it| it.unanswered_calls);
-                    let unanswered_calls = if reply.report().is_some() { 0 } else { before + 1 };
-                    self.living.insert(*master, Living { took_a_call_at: Instant::now(), unanswered_calls });
-                }
+                Reply::Report(_) | Reply::Mute => _ = self.living.insert(*master),
                 Reply::Gone => _ = self.living.remove(master),
-                Reply::Unknown if self.living.get(master).is_some_and(Living::is_lost) => {
-                    _ = self.living.remove(master)
-                }
                 Reply::Locked | Reply::Unknown => {}
             }
         }
