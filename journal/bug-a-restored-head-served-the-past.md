@@ -17,3 +17,11 @@ A master with a blank record does not say so, since the workers of a new job des
 **Cost.** If the only master and a worker have both restarted, that worker serves its slice only once most workers are back, or you have removed those that are lost. One more optional field in a standing.
 
 **Test.** `test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come` in `tests/test_two_masters.py`.
+
+## Still open
+
+A tester of that fix let a machine boot again that had been removed while it was down (`restored_head_and_the_removed_machine`). It had never heard of its removal, so with the restored one it made a majority,
+and they served the past. No number short of all would do, since an operator may have left the job to any one worker.
+
+To demand a quorum cured it, and was undone. Two workers of three that are back after a plain power cut send the same messages, and it is promised that those serve the slices that were released.
+Nothing in reach remembers the removal, so no rule can keep both. `test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk` fails.

@@ -887,29 +887,73 @@ def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_
     assert earlier.worker_status("w0")["presence"] == "absent"
 
 
+def snapshot_the_head(cluster, backup):
+    for name in ("m0", "w0"):
+        cluster.kill(name)
+        shutil.copytree(cluster.nodes[name]["dir"], backup / name, ignore=shutil.ignore_patterns("*.sock"))
+        cluster.restart(name)
+
+
+def restore_the_head(cluster, backup):
+    for name in ("m0", "w0"):
+        shutil.rmtree(cluster.nodes[name]["dir"])
+        shutil.move(backup / name, cluster.nodes[name]["dir"])
+    for name in ("r0", "s0", "m0", "w0"):
+        cluster.restart(name)
+    wait_until(lambda: cluster.worker_status("w0").get("presence") == "live", "w0 has come")
+
+
 def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_until_the_rest_have_come(
     up, corpus, tmp_path
 ):
-    cluster, head = up(4), ["m0", "w0"]
+    cluster = up(4)
     cluster.epoch(1)
-    for name in head:
-        cluster.kill(name)
-        shutil.copytree(cluster.nodes[name]["dir"], tmp_path / name, ignore=shutil.ignore_patterns("*.sock"))
-        cluster.restart(name)
+    snapshot_the_head(cluster, tmp_path)
     cluster.epoch(2)
     cluster.command("members", "remove", "w3")
     cluster.epoch(3, rest := ["w0", "w1", "w2"])
     for name in ("m0", "r0", "s0", *cluster.workers):
         cluster.kill(name)
-    for name in head:
-        shutil.rmtree(cluster.nodes[name]["dir"])
-        shutil.move(tmp_path / name, cluster.nodes[name]["dir"])
-    for name in ("r0", "s0", *head):
-        cluster.restart(name)
-    wait_until(lambda: cluster.worker_status("w0").get("presence") == "live", "w0 has come")
+    restore_the_head(cluster, tmp_path)
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 6)
     assert cluster.connect("w0").job() is None
     for name in ("w1", "w2"):
         cluster.restart(name)
     assert_whole(cluster.epoch(1, rest), corpus)
+
+
+def test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk(
+    up, tmp_path
+):
+    cluster, removed = up(4), ["w2", "w3"]
+    cluster.epoch(1)
+    for name in removed:
+        cluster.kill(name)
+    snapshot_the_head(cluster, tmp_path)
+    cluster.command("members", "remove", *removed)
+    cluster.epoch(3, ["w0", "w1"])
+    for name in ("m0", "r0", "s0", "w0", "w1"):
+        cluster.kill(name)
+    for name in removed:
+        cluster.restart(name)
+    restore_the_head(cluster, tmp_path)
+    assert not any(slices_within(cluster, 1, ["w0"], 20))
+
+
+def test_the_few_that_a_removal_has_left_go_on_after_the_leader_has_lost_its_folder(up, corpus):
+    cluster = up(3)
+    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
+    cluster.restart("m1")
+    cluster.epoch(0)
+    leader = wait_until(
+        lambda: next((it for it in ("m0", "m1") if status_of(cluster, it).get("leads")), None), "one leads"
+    )
+    argv = [cluster.program, "members", flag(cluster, leader, "--listen"), "remove", "w1", "w2"]
+    subprocess.run(argv, check=True, timeout=PATIENCE_S)
+    assert status_of(cluster, leader)["members"] == ["w0"]
+    for name in ("w1", "w2", leader):
+        cluster.kill(name)
+    shutil.rmtree(flag(cluster, leader, "--dir"))
+    cluster.restart(leader)
+    assert_whole(cluster.epoch(1, ["w0"]), corpus)
