@@ -740,6 +740,17 @@ def test_no_launch_begins_while_an_earlier_one_may_go_on_behind_a_cut(network, c
     train(list(left.values()), 1, corpus)
 
 
+def test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "elastic", evict_after="10m")
+    for host in "bc":
+        left[host].cut_power()
+    later = network.launch("bc", "--launch-timeout", "30s", command=["true"])
+    for machine in later:
+        machine.await_line("stop it there")
+    network.lose(left["a"])
+    assert [machine.exit_code() for machine in later] == [0, 0]
+
+
 def test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals(network, corpus):
     left = evicting_launch(network, corpus, "abc", "elastic")
     left.pop("c").cut_power()
