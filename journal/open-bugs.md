@@ -52,8 +52,11 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
+| `test_a_job_that_has_shrunk_to_one_machine_is_not_taken_for_a_trial_that_was_there_first` | A later line of one machine that is behind [is taken for a trial](bug-run-took-another-jobs-folder.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
+| `test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials` | The lost head's folder knows nothing of the forced removal, so the job [looks like a leftover](bug-a-trial-stopped-a-job-through-etcd.md), and its master cannot be asked. |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
+| `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away` | Each resume [holds the manifest to the corpus](bug-a-manifest-hid-a-changed-corpus.md), and cannot while that is away. |
 | `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` | A machine that has moved [looks like one that is only tried](bug-a-successor-revived-an-earlier-launch.md), which must not end the job. |
 | `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
 | `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |

@@ -250,6 +250,24 @@ def test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_i
     train(site.launch("ab", *flags, "new", "--launch-timeout", "30s"), 1, corpus)
 
 
+def test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials(
+    site, corpus, etcd, tmp_path
+):
+    for folder in ("old", "new"):
+        subprocess.run(["reshuffle", "credentials", tmp_path / folder], check=True)
+    flags = ["--etcd", etcd.url, "--credentials"]
+    head, kept = job = site.launch("ab", "--masters", 2, "--senders", 2, *flags, "old")
+    train(job, 0, corpus)
+    head.cut_power()
+    remove = ["reshuffle", "members", "b/run-0/master", "remove", "w0", "--force", "--credentials", "old"]
+    wait_until(lambda: subprocess.run(remove, cwd=tmp_path).returncode == 0, "the standby removes it")
+    train([kept], 1, corpus)
+    site.new_port()
+    trial = site.launch("a", *flags, "new", "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(trial, "an earlier launch of this job to end")
+    train([kept], 2, corpus)
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):

@@ -431,6 +431,21 @@ def test_trials_that_were_there_first_and_read_more_epochs_do_not_pass_for_the_j
     assert_refused_by_all(site.launch("bc", command=["true"]), "hold separate launches of this job")
 
 
+def test_a_job_that_has_shrunk_to_one_machine_is_not_taken_for_a_trial_that_was_there_first(site, corpus):
+    train(trial := site.launch("b"), 3, corpus)
+    site.new_port()
+    train(job := site.launch("ab"), 0, corpus)
+    subprocess.run(["reshuffle", "members", job[0].dir, "remove", "w0"], check=True)
+    assert train(job[1:], 1, corpus) == ["w1"]
+    finish(job + trial)
+    [again] = site.launch("b")
+    wait_until(lambda: again.process.poll() or "keep-command" in again.nodes(), "it begins or ends")
+    if again.process.poll():
+        assert_refused_by_all([again], "hold separate launches of this job")
+    else:
+        assert train([again], 1, corpus) == ["w1"]
+
+
 def test_a_job_that_began_on_one_machine_keeps_its_folders_after_a_trial_on_two(site, corpus):
     def start(rank):
         return site.start("ab"[rank], NNODES="1:2", NODE_RANK=rank, PET_RDZV_CONF="last_call_timeout=1")
@@ -564,6 +579,18 @@ def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus
     finish(machines)
     file.write_bytes(bytes(len(corpus[key])))
     assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
+
+
+def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)
+    finish(machines)
+    (tmp_path / "corpus").rename(tmp_path / "unmounted")
+    (tmp_path / "corpus").mkdir()
+    [machine] = site.launch("a", "--manifest", "manifest")
+    wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it begins or ends")
+    assert machine.process.poll() is None
+    train([machine], 1, corpus)
 
 
 def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):
