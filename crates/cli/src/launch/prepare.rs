@@ -459,9 +459,31 @@ impl Launch {
         let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
         let here = self.request().origin.corpus;
         let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
-        let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
-        let check = || indexing::check_files(corpus, given, strays);
-        indexing::outlasting_outages(|| false, check).map_err(|error| match error {
+        let check = |strays| indexing::check_files(corpus, given, strays);
+        let outcome = match has_moved {
+            true => indexing::outlasting_outages(|| false, || check(Strays::Refuse)),
+            false => check(Strays::Ignore),
+        };
+        let is_unmounted = || match &corpus.location {
+            Location::Folder(folder) => folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
+            _ => false,
+        };
+        // The workers' disks may hold all that the job needs.
+        if let Err(error) = &outcome
+            && !has_moved
+            && (error.is_transient() || is_unmounted())
+        {
+            let cause = if error.is_transient() {
+                error.to_string()
+            } else {
+                format!("{} is empty", corpus.location)
+            };
+            logging::warning(&format!(
+                "the job resumes with no check of its corpus against --manifest: {cause}"
+            ));
+            return Ok(());
+        }
+        outcome.map_err(|error| match error {
             CorpusError::Changed { name, change, .. } => anyhow!(
                 "{name} {change} after {} was made; undo that, or give the --manifest of the corpus as it is now",
                 given.path().display()
