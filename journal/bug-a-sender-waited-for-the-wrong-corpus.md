@@ -15,3 +15,7 @@ With no master running a late mount still looks like a typo, which is [open](ope
 `test_a_sender_takes_the_manifest_that_another_node_puts_back` and `test_a_sender_with_no_manifest_waits_for_a_mount_beside_a_master_that_does`.
 
 **Cases.** `sender_waits_for_a_corpus_that_is_not_amiss`, `two_nodes_race_for_the_manifest_set_aside`, `head_reboots_while_the_corpus_is_amiss`.
+
+**Bugs of the fix.** A master that broke a call off, as it refused a mistyped corpus, counted as silent for good, and its sender never exited. Now silence lapses 10 s after the master is gone, though not while calls time out.
+And a sender exited if the corpus was put back while it tried the other rules, since most corpora give one digest under both. Now it tries its own once more.
+Found by a tester of the corpus (cases `sender_outwaits_a_master_that_refused`, `corpus_put_back_during_a_try`). The tests are `test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so` and `test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries`.

@@ -21,6 +21,8 @@ use crate::{corpus::CorpusSpec, flags, host, indexing};
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// A master that was silent and is gone for longer has refused the corpus too, and is not just restarting.
+const SILENCE_LAPSES_AFTER: Duration = Duration::from_secs(10);
 /// Tells a sender that starts again that its manifest is only what it made of the corpus as it found it.
 const HAD_NO_MANIFEST: &str = "_RESHUFFLE_HAD_NO_MANIFEST";
 
@@ -54,12 +56,18 @@ pub fn run(args: Args) -> Result<()> {
     let at_hand = Manifest::open(&path);
     let had_none = at_hand.is_err() || env::var_os(HAD_NO_MANIFEST).is_some();
     let manifest = at_hand.or_else(|_| {
-        let mut heard = Heard::NoJob;
+        let (mut has_begun, mut silent_at) = (false, None);
         let may_have_begun = || {
-            if heard != Heard::JobHasBegun {
-                heard = ask_about_the_job(&masters, network.security()).unwrap_or(heard);
+            if !has_begun {
+                match ask_about_the_job(&masters, network.security()) {
+                    Some(Heard::JobHasBegun) => has_begun = true,
+                    Some(Heard::Silence) => silent_at = Some(Instant::now()),
+                    Some(Heard::NoJob) => silent_at = None,
+                    Some(Heard::NoLine) => silent_at = silent_at.and(Some(Instant::now())),
+                    None => {}
+                }
             }
-            heard != Heard::NoJob
+            has_begun || silent_at.is_some_and(|at| at.elapsed() < SILENCE_LAPSES_AFTER)
         };
         indexing::outlasting_outages(may_have_begun, || indexing::index_to_join(&corpus, &path))
     })?;
@@ -104,22 +112,26 @@ pub fn run(args: Args) -> Result<()> {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Heard {
+    /// The call times out, as it does once a silent master's queue of calls is full.
+    NoLine,
     NoJob,
     /// A master takes the call and does not answer, as it does while it waits for the corpus itself.
     Silence,
     JobHasBegun,
 }
 
-/// Absent if no master takes the call.
+/// Absent if no master is there.
 fn ask_about_the_job(masters: &[String], security: &Security) -> Option<Heard> {
-    use ErrorKind::{ConnectionReset, UnexpectedEof, WouldBlock};
+    use ErrorKind::{ConnectionReset, TimedOut, UnexpectedEof, WouldBlock};
     let question = ToMaster::AskStanding { voided: None, follows: None, worker: None };
     let heard = |answer: io::Result<Order>| match answer {
         Ok(Order::Standing(it)) if it.progress.serial > 0 => Some(Heard::JobHasBegun),
         Ok(_) => Some(Heard::NoJob),
-        Err(error) => {
-            matches!(error.kind(), WouldBlock | UnexpectedEof | ConnectionReset).then_some(Heard::Silence)
-        }
+        Err(error) => match error.kind() {
+            WouldBlock | UnexpectedEof | ConnectionReset => Some(Heard::Silence),
+            TimedOut => Some(Heard::NoLine),
+            _ => None,
+        },
     };
     operator::ask_all(masters, &question, security, MASTERS_ANSWER_WITHIN).into_iter().filter_map(heard).max()
 }
@@ -159,8 +171,13 @@ fn change_manifest(
     if Manifest::open(path).is_ok_and(|manifest| manifest.digest() == digest) {
         return start_again(&error);
     }
-    if !is_the_jobs || indexing::is_given_by_other_rules(corpus, path, digest) {
+    if !is_the_jobs {
         return error;
+    }
+    if indexing::is_given_by_other_rules(corpus, path, digest) {
+        // Most corpora give one digest under both rules, so this one may just have been put back.
+        let is_back = matches!(indexing::outlasting_outages(|| false, remake), Ok(Some(_)));
+        return if is_back { start_again(&error) } else { error };
     }
     tracing::warn!("waiting for the corpus: {line}");
     thread::sleep(CALL_AGAIN_AFTER.max(began.elapsed()));
