@@ -56,7 +56,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
 | `test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials` | The lost head's folder knows nothing of the forced removal, so the job [looks like a leftover](bug-a-trial-stopped-a-job-through-etcd.md), and its master cannot be asked. |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
-| `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away` | Each resume [holds the manifest to the corpus](bug-a-manifest-hid-a-changed-corpus.md), and cannot while that is away. |
 | `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` | A machine that has moved [looks like one that is only tried](bug-a-successor-revived-an-earlier-launch.md), which must not end the job. |
 | `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` | That [looks like a cut](bug-a-leftover-held-a-launch-up.md), behind which the earlier launch could go on. |
 | `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
@@ -68,9 +67,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
-| `test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so` | It takes a call that broke off for [a master that may have a job](bug-a-sender-waited-for-the-wrong-corpus.md), and keeps that answer while no master runs. |
-| `test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries` | It [tries the other `--corpus-rules` next](bug-a-sender-waited-for-the-wrong-corpus.md), which mostly give the same manifest, and so takes the flag for the cause. |
-| `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` | Its master [waits for the job's corpus](bug-a-master-with-no-manifest-exited-on-a-changed-file.md), and `up` for that master. |
 | `a_leader_that_hears_nobody_between_many_short_pauses_does_not_say_that_it_leads` | Such a pause is not counted against the heartbeats, yet is too short to [call for a vote](bug-a-woken-leader-answered-the-operator.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |

@@ -200,7 +200,7 @@ def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     restart(cluster, "m0")
     await_a_wait_or_exit(cluster, "m0")
     assert cluster.exit_status("m0") is None
-    # Now it has the manifest of the corpus as it was changed.
+    # It must have left no manifest of the corpus as it was changed.
     restart(cluster, "m0")
     undo()
     assert_goes_on(cluster, "m0", corpus)
@@ -334,6 +334,29 @@ def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, t
         wait_until(lambda: has_open(cluster.nodes["s0"]["pid"], lock.name), "s0 tries the other rules")
         undo()
     assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m0", "--manifest", index(tmp_path))
+    restart(cluster, "m0")
+    await_a_wait_or_exit(cluster, "m0")
+    assert cluster.exit_status("m0") == 2
+    assert "--dir" in cluster.log.read_text().splitlines()[-1]
+
+
+def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.stop()
+    add_a_file(corpus, folder := tmp_path / "corpus")
+    subprocess.run(
+        ["reshuffle", "index", folder, "--manifest", flag(cluster, "m0", "--manifest")], check=True
+    )
+    argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
 def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):

@@ -179,7 +179,21 @@ impl Cluster {
         launch_master(self, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&self.manifest);
-        self.await_status(|status| status.spec == spec).inspect_err(|_| {
+        // If the folder's manifest was made again, the master takes back the one of its record.
+        let (own, run) = (self.folder.manifest(), self.folder.path.display().to_string());
+        let has_gone_back = |status: &Status| {
+            status.spec.corpus != spec.corpus
+                && Manifest::open(&own).is_ok_and(|it| it.digest() == status.spec.corpus)
+        };
+        let accepted =
+            self.await_status(|status| status.spec == spec || has_gone_back(status)).and_then(|status| {
+                ensure!(
+                    status.spec == spec,
+                    "{run} belongs to a job on other samples; put its corpus back, or give a new --dir"
+                );
+                Ok(())
+            });
+        accepted.inspect_err(|_| {
             _ = description_before.and_then(|before| overwrite(&self.folder.description(), &before));
         })?;
         for number in 1..self.masters.len() {

@@ -108,7 +108,30 @@ pub fn run(args: Args) -> Result<()> {
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
         let has_one = Manifest::open(&manifest_path).is_ok();
         let can_guess = has_one && !vouches;
-        let outcome = match (
+        let is_meant = |it: &&JobSpec| {
+            vouches
+                && is_the_jobs_corpus
+                && args.launch.is_none()
+                && (it.seed, it.spare) == (job.seed, job.spare)
+        };
+        // A manifest of another corpus asks for another job, so one that waits must not make such a manifest.
+        if !has_one && let Some(job) = recorded.as_ref().filter(is_meant) {
+            let remake = || indexing::try_to_remake(&corpus, &manifest_path, job.corpus);
+            match indexing::outlasting_outages(|| true, remake) {
+                Ok(Some(manifest)) => return Ok(manifest),
+                Ok(None) if !indexing::is_given_by_other_rules(&corpus, &manifest_path, job.corpus) => {
+                    tracing::warn!("the job record is of other samples; for a new job, give a new --dir");
+                    // Beside a manifest, each try costs only a listing.
+                    let apart = manifest_path.with_added_extension("waiting");
+                    _ = indexing::index(&corpus.location, &apart, &options);
+                    indexing::await_remake(&corpus, &apart, job.corpus)?;
+                    return indexing::await_remake(&corpus, &manifest_path, job.corpus);
+                }
+                // Indexing finds that the corpus is back by now, or says why it is refused.
+                _ => {}
+            }
+        }
+        match (
             if can_guess {
                 index()
             } else {
@@ -124,21 +147,6 @@ pub fn run(args: Args) -> Result<()> {
                 indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
             }
             (outcome, _) => outcome,
-        };
-        let is_meant = |it: &&JobSpec| {
-            vouches
-                && is_the_jobs_corpus
-                && args.launch.is_none()
-                && (it.seed, it.spare) == (job.seed, job.spare)
-        };
-        match (&outcome, recorded.as_ref().filter(is_meant)) {
-            (Ok(manifest), _) if is_recorded(manifest) => outcome,
-            (Ok(_) | Err(CorpusError::Changed { .. }), Some(job))
-                if !indexing::is_given_by_other_rules(&corpus, &manifest_path, job.corpus) =>
-            {
-                indexing::await_remake(&corpus, &manifest_path, job.corpus)
-            }
-            _ => outcome,
         }
     };
     let opened =
