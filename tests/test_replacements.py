@@ -344,7 +344,7 @@ def test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir(up, 
     restart(cluster, "m0")
     await_a_wait_or_exit(cluster, "m0")
     assert cluster.exit_status("m0") == 2
-    assert "--dir" in cluster.log.read_text().splitlines()[-1]
+    assert "or a new --dir" in cluster.log.read_text()
 
 
 def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corpus, tmp_path):
