@@ -4,13 +4,13 @@
 
 **Cause.** It indexed the corpus as it was then, and took its own record for another job's. Only a corpus that could not be indexed at all was waited for.
 
-**Fix.** If it has no sound manifest, and the record has the same corpus path, selection, seed and spare, the master waits until the corpus gives the job's manifest, as a sender does. It first tries the other `--corpus-rules`, since for a job that 0.1.0 began the remedy is that flag.
+**Fix.** If it is given no sound `--manifest`, and the record has the same corpus path, selection, seed and spare, the master waits until the corpus gives the job's manifest, as a sender does. It first tries the other `--corpus-rules`, since for a job that 0.1.0 began the remedy is that flag.
 
 **Cost.** A master that is started with no manifest in an old `--dir`, on a corpus that was changed for good, waits and names `--dir`, where it exited. It hashes the corpus twice more before it waits, and once after.
 
 **Test.** `test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back` in `tests/test_replacements.py`.
 
 **Bugs of the fix.** At first a master waited even with a sound manifest of other samples, so `up` on a grown corpus hung and printed nothing. And it could exit if the corpus was put back while it tried the other rules.
-Found by a tester of the corpus (cases `up_waits_on_a_changed_corpus`, `master_waits_for_another_job`, `corpus_put_back_during_a_try`). Now such a manifest asks for another job, and is refused; a master that waits keeps what it makes of the changed corpus apart.
-So it does exit if a sender with the same cache has indexed the changed corpus first. `up` also refuses if its master takes back a manifest that `index` had set aside.
-The tests are `test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again`, `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` and `test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir`.
+Found by a tester of the corpus (cases `up_waits_on_a_changed_corpus`, `master_waits_for_another_job`, `corpus_put_back_during_a_try`). Now such a `--manifest` asks for another job, and is refused; a master that waits keeps what it makes of the changed corpus apart.
+One in the cache asks for nothing, since a sender may have made it (`head_shares_a_cache_beside_a_stray`). The master does exit if that sender shares its `--manifest` path. `up` also refuses if its master takes back a manifest that `index` had set aside.
+The tests are `test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache`, `test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again`, `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` and `test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir`.

@@ -336,6 +336,19 @@ def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, t
     assert_goes_on(cluster, "s0", corpus)
 
 
+def test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], check=True)
+    argv = cluster.nodes["m0"]["argv"]
+    del argv[argv.index("--manifest") : argv.index("--manifest") + 2]
+    restart(cluster, "m0")
+    await_a_wait_or_exit(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
 def test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir(up, corpus, tmp_path):
     cluster = up(3)
     cluster.epoch(0)

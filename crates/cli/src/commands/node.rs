@@ -65,6 +65,10 @@ pub struct CorpusFlags {
 }
 
 impl CorpusFlags {
+    pub fn names_a_manifest(&self) -> bool {
+        self.manifest.is_some()
+    }
+
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
         let corpus = self.selection.of(&self.corpus);
         let manifest =
