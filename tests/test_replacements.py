@@ -336,6 +336,7 @@ def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, t
     assert_goes_on(cluster, "s0", corpus)
 
 
+@pytest.mark.usefixtures("folder")
 def test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
