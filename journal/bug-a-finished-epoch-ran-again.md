@@ -28,4 +28,5 @@ A loop that drops its last gradients only as the next epoch begins. At its first
 To learn the habit from earlier epochs was tried, and undone. A loop that drops them only now and then had shown the same, and missed batches (`one_drop_becomes_a_habit`).
 And under FSDP a shard of zeros passed for dropped gradients, so the ranks' states differed (`fsdp_ranks_get_different_states`).
 Among several ranks, gradients that overflowed and are still there at the checkpoint look like any that wait.
+In a loop that accumulates, gradients that were cleared after a skipped step look like ZeRO's, which never show.
 Behind a prefetcher, a last batch that was passed over looks like one that is still held.

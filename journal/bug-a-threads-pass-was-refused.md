@@ -19,4 +19,4 @@ Found by a tester of the clients. Case: `thread_prefetcher_refused_at_an_epochs_
 
 Copies that come in futures show in neither way. And if gradients wait, nothing says which batches gave them. Both still raise if the counts are unequal.
 
-A second wrapper may hold the last batches when the queue is empty, or the loop may have broken off and emptied it. A state from just then counts them, where any earlier one of that pass raises.
+A second wrapper may hold the last batches when the queue is empty, the loop may have yet to train on the last, or it may have broken off and emptied the queue. A state from just then counts them, where any earlier one of that pass raises.

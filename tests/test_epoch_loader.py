@@ -1013,6 +1013,23 @@ def test_an_overflow_on_one_rank_ends_no_epoch(up, tmp_path):
     run_group(tmp_path, overflow_on_one_rank, [up(1).socket("w0")] * 2)
 
 
+def skip_the_last_step_on_all_ranks(folder, rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader, loop, scaler = EpochLoader(DataLoader(dataset, 4)), Loop(), torch.amp.GradScaler("cpu")
+    for number, batch in enumerate(loader):
+        loop.optimizer.zero_grad()
+        scaler.scale(loop.model(**batch)["loss"] * (torch.inf if number == 12 else 1)).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+    loader.load_state_dict(loader.state_dict())
+    (folder / f"{rank}.json").write_text(json.dumps(list(range(loader.next_epoch, EPOCHS))))
+
+
+def test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step(up, tmp_path):
+    run_group(tmp_path, partial(skip_the_last_step_on_all_ranks, tmp_path), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
+
+
 def step_at_the_length_under_no_sync(rank, socket):
     def syncs(number, batches):
         return number % 4 == 0 or number == batches
@@ -1414,6 +1431,33 @@ def test_a_state_is_given_after_a_threads_pass_of_copies_in_futures(open_dataset
     with suppress(reshuffle.Error):
         samples = samples_before(loader)
     assert samples == 101
+
+
+def is_refused_or_leaves_out_the_rest(loader, loop):
+    with suppress(reshuffle.Error):
+        return samples_before(loader) <= len(loop.stepped_on)
+    return True
+
+
+def test_a_state_leaves_out_the_last_batches_of_a_thread_that_a_second_wrapper_holds(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in fetch_ahead(copy_on_a_thread(loader), 2):
+        loop.train(batch)
+        assert is_refused_or_leaves_out_the_rest(loader, loop)
+
+
+def test_a_state_leaves_out_a_threads_last_batch_until_the_loop_has_trained_on_it(open_dataset):
+    def fetch():
+        for batch in loader:
+            batches.put(batch)
+
+    loader, loop, batches = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), Queue(2)
+    (thread := Thread(target=fetch, daemon=True)).start()
+    for _ in range(len(loader) - 1):
+        loop.train(batches.get())
+    batches.get()
+    thread.join()
+    assert is_refused_or_leaves_out_the_rest(loader, loop)
 
 
 def test_a_state_may_be_saved_on_a_thread(open_dataset):

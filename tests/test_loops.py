@@ -920,6 +920,19 @@ def test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients(data
     assert first_epoch_of_a_resume(dataset, leaves_gradients, leaves_gradients) == 2
 
 
+def test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates(dataset):
+    def epoch(loop):
+        scaler = torch.amp.GradScaler("cpu")
+        for number, batch in enumerate(loop.loader, 1):
+            scaler.scale(loop.loss(batch) * (torch.inf if number == 13 else 1)).backward()
+            if number % 4 == 0 or number == 13:
+                scaler.step(loop.optimizer)
+                scaler.update()
+                loop.optimizer.zero_grad()
+
+    assert first_epoch_of_a_resume(dataset, epoch) == 1
+
+
 def by_its_index(loader, train):
     for i, batch in enumerate(loader):
         train(batch, i + 1 == len(loader))
