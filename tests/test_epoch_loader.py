@@ -361,6 +361,22 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
 
 
+class OwnsItsTransform:
+    def __init__(self, socket):
+        dataset = Dataset(socket, tail="pad", transform=self.decode)
+        self.loader = EpochLoader(DataLoader(dataset, 8, num_workers=1, multiprocessing_context="spawn"))
+
+    def decode(self, key, _sample):
+        return {"x": int(Path(key).stem)}
+
+
+def test_a_spawned_process_may_get_a_dataset_whose_transform_refers_to_the_loader(up):
+    loader, loop = OwnsItsTransform(up(1).socket("w0")).loader, Loop()
+    with suppress(RuntimeError):  # the DataLoader's process has died
+        train_from_next_epoch(loader, loop)
+    assert len(loop.stepped_on) == 101 * EPOCHS
+
+
 def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     _optimizer = torch.optim.SGD(model.parameters())
@@ -1028,6 +1044,30 @@ def skip_the_last_step_on_all_ranks(folder, rank, socket):
 def test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step(up, tmp_path):
     run_group(tmp_path, partial(skip_the_last_step_on_all_ranks, tmp_path), [up(1).socket("w0")] * 2)
     assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
+
+
+def train_a_head_under_fsdp(folder, accumulation, rank, socket):
+    """Only the last rank's shard has gradients. The last batch has no step."""
+    from torch.distributed.fsdp import FullyShardedDataParallel
+
+    layers = torch.nn.Sequential(torch.nn.Embedding(101, 4).requires_grad_(False), torch.nn.Linear(4, 1))
+    model = FullyShardedDataParallel(layers, use_orig_params=True, device_id=torch.device("cpu"))
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: int(Path(key).stem))
+    loader, optimizer = EpochLoader(DataLoader(dataset, 4)), torch.optim.SGD(model.parameters())
+    for number, batch in enumerate(loader, 1):
+        model(batch).sum().backward()
+        if number % accumulation == 0 and number < 13:
+            optimizer.step()
+            optimizer.zero_grad()
+    if accumulation > 1:
+        optimizer.zero_grad()
+    (folder / f"{rank}.json").write_text(json.dumps(loader.state_dict()["is_over"]))
+
+
+@pytest.mark.parametrize("accumulation", [1, 4])
+def test_ranks_agree_that_an_epoch_is_over_though_only_one_has_gradients(up, tmp_path, accumulation):
+    run_group(tmp_path, partial(train_a_head_under_fsdp, tmp_path, accumulation), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
 
 
 def step_at_the_length_under_no_sync(rank, socket):
