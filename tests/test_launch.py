@@ -250,6 +250,24 @@ def test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_i
     train(site.launch("ab", *flags, "new", "--launch-timeout", "30s"), 1, corpus)
 
 
+def test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials(
+    site, corpus, etcd, tmp_path
+):
+    for folder in ("old", "new"):
+        subprocess.run(["reshuffle", "credentials", tmp_path / folder], check=True)
+    flags = ["--etcd", etcd.url, "--credentials"]
+    head, kept = job = site.launch("ab", "--masters", 2, "--senders", 2, *flags, "old")
+    train(job, 0, corpus)
+    head.cut_power()
+    remove = ["reshuffle", "members", "b/run-0/master", "remove", "w0", "--force", "--credentials", "old"]
+    wait_until(lambda: subprocess.run(remove, cwd=tmp_path).returncode == 0, "the standby removes it")
+    train([kept], 1, corpus)
+    site.new_port()
+    trial = site.launch("a", *flags, "new", "--launch-timeout", "10s", command=["true"])
+    assert_refused_by_all(trial, "an earlier launch of this job to end")
+    train([kept], 2, corpus)
+
+
 def test_the_next_experiment_takes_over_the_name_in_etcd_and_a_stranger_does_not(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine"]
     for seed in (1, 2):
@@ -738,6 +756,17 @@ def test_no_launch_begins_while_an_earlier_one_may_go_on_behind_a_cut(network, c
     assert_refused_by_all(later[:1], "may go on behind a cut")
     assert later[1].exit_code() == 2
     train(list(left.values()), 1, corpus)
+
+
+def test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "elastic", evict_after="10m")
+    for host in "bc":
+        left[host].cut_power()
+    later = network.launch("bc", "--launch-timeout", "30s", command=["true"])
+    for machine in later:
+        machine.await_line("stop it there")
+    network.lose(left["a"])
+    assert [machine.exit_code() for machine in later] == [0, 0]
 
 
 def test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals(network, corpus):
