@@ -8,6 +8,8 @@ Found by a tester of the clients. Case: `pickled_loader_starts_its_epoch_again`.
 
 **Fix.** A copy loads the original's state.
 
+A tester of the fix found `spawned_readers_reach_the_loader`. A transform referred to the loader, so a spawned process unpickled it while its dataset was still empty, and died. Now the copy makes no call on the dataset.
+
 **Cost.** None.
 
-**Test.** `test_a_pickled_loader_goes_on_from_its_position` in `test_epoch_loader.py`.
+**Tests.** `test_a_pickled_loader_goes_on_from_its_position` and `test_a_spawned_process_may_get_a_dataset_whose_transform_refers_to_the_loader` in `test_epoch_loader.py`.

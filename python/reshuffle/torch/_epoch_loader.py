@@ -205,6 +205,10 @@ class EpochLoader:
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
         self.dataset._take_asked_epoch()
+        self._load(position, loop_epoch)
+
+    def _load(self, position: Position, loop_epoch: int) -> None:
+        """Leaves the dataset alone, since in a pickle that began with it, it is still empty."""
         self._move_to(position)
         self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
         self._awaits_loop = True
@@ -224,7 +228,7 @@ class EpochLoader:
     def __setstate__(self, fields: dict[str, Any]) -> None:
         self.__dict__.update(fields)
         if (state := self.__dict__.pop("_to_load", None)) and state != self._edge(self._start.epoch):
-            EpochLoader.load_state_dict(self, asdict(state))
+            self._load(*state.split_loop_epoch())
 
     def _state(self) -> Position:
         if (epoch := self._readers.epoch_in_use()) is None:
