@@ -1070,6 +1070,11 @@ def test_ranks_agree_that_an_epoch_is_over_though_only_one_has_gradients(up, tmp
     assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
 
 
+def test_an_epoch_is_over_if_several_ranks_drop_its_last_gradients(up, tmp_path):
+    run_group(tmp_path, partial(train_a_head_under_fsdp, tmp_path, 4), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["true"] * 2
+
+
 def step_at_the_length_under_no_sync(rank, socket):
     def syncs(number, batches):
         return number % 4 == 0 or number == batches
@@ -1432,6 +1437,30 @@ def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(
     with suppress(reshuffle.Error):
         samples = samples_before(loader)
     assert samples == 101
+
+
+def pass_over_a_batch_under_a_thread(folder, is_one_late, rank, socket):
+    """A late thread has yet to find the pass at its end when the loop has trained on the last batch."""
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader, loop, is_over = EpochLoader(DataLoader(dataset, 4)), Loop(), None
+    source = iter(loader)
+    batches = fetch_on_a_thread(islice(source, 13) if is_one_late and rank else source, 2)
+    for number, batch in enumerate(batches):
+        if number != 4:
+            loop.train(batch)
+    with suppress(reshuffle.Error):
+        is_over = loader.state_dict()["is_over"]
+    (folder / f"{rank}.json").write_text(json.dumps(is_over))
+
+
+def test_ranks_answer_alike_at_an_epochs_end_though_ones_thread_is_late(up, tmp_path):
+    run_group(tmp_path, partial(pass_over_a_batch_under_a_thread, tmp_path, True), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
+def test_several_ranks_get_a_state_after_a_threads_pass_of_which_a_batch_was_passed_over(up, tmp_path):
+    run_group(tmp_path, partial(pass_over_a_batch_under_a_thread, tmp_path, False), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["true"] * 2
 
 
 def copy_on_a_thread(loader):

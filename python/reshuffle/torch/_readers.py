@@ -14,7 +14,15 @@ from reshuffle.torch._extent import Extent
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
-from reshuffle.torch._steps import WORK_LOCK, FirstStep, Work, have_overflowed, last_gradients, step_watch
+from reshuffle.torch._steps import (
+    WORK_LOCK,
+    FirstStep,
+    Work,
+    has_other_ranks,
+    have_overflowed,
+    last_gradients,
+    step_watch,
+)
 from reshuffle.torch._threads import Handover
 
 
@@ -390,10 +398,10 @@ class Readers:
         if not (reader.has_run_out and reader.trained < reader.taken and is_latest and pace.passes):
             return False
         if self._work.passes == self._work.passes_at_step:
-            return pace.works_on_each_batch
+            return pace.works_on_each_batch and not (has_other_ranks() and self._is_beside_the_loop(reader))
         if (gradients := last_gradients()) is None or reader.may_hold_batches or pace.has_new_batches:
             return False
-        # While gradients accumulate, each rank may have its own, and under ZeRO none show.
+        # Under ZeRO none show while they accumulate.
         steps_on_most = 2 * reader.steps > reader.taken
         if gradients:
             return steps_on_most and have_overflowed(gradients)
@@ -410,6 +418,8 @@ class Readers:
 
     def _has_had_all_of_a_threads(self, reader: Reader) -> bool:
         """Whether the loop has got the last batch that a thread fetched, and no gradients wait."""
+        if has_other_ranks():
+            return False
         is_latest = reader is self._trainer and self._is_latest(reader)
         has_stepped = self._work.passes == self._work.passes_at_step
         return reader.has_run_out and is_latest and has_stepped and reader.handover.is_complete()

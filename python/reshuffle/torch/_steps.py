@@ -316,10 +316,15 @@ def count_steps() -> int | None:
     return step_watch().count()
 
 
+def has_other_ranks() -> bool:
+    """If so, neither gradients nor a thread's timing may end an epoch, since all ranks must answer alike."""
+    return dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1
+
+
 def last_gradients() -> list[Any] | None:
-    """Those that the optimizer which stepped last would step on now. None if it is not known."""
+    """Those that the optimizer which stepped last would step on now. None if unknown, or among ranks."""
     groups = getattr(last_optimizer(), "__dict__", {}).get("param_groups")
-    if not groups:
+    if not groups or has_other_ranks():
         return None
     gradients = (getattr(it, "grad", None) for group in groups for it in group["params"])
     return [it for it in gradients if it is not None]
@@ -327,10 +332,7 @@ def last_gradients() -> list[Any] | None:
 
 @uncompiled
 def have_overflowed(gradients: list[Any]) -> bool:
-    """False among several ranks, which must answer alike though their gradients may differ."""
-    if _is_recorded() or (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
-        return False
-    return any(_is_plain(it) and not it.isfinite().all() for it in gradients)
+    return not _is_recorded() and any(_is_plain(it) and not it.isfinite().all() for it in gradients)
 
 
 def last_optimizer() -> object:
