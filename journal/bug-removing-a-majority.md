@@ -61,6 +61,19 @@ The same tester found that a standby which had never led refused even `--force`,
 
 **Tests.** `quorums.rs`: `workers_that_are_added_back_elect_no_second_master` and the three after it. `all_members_can_be_replaced_one_by_one_within_an_epoch` shows that this takes no flag.
 
+## The few missed that the rest were added back
+
+Found by a tester of the vote, and still open. Case: `a_former_leader_goes_by_a_removal_taken_back`. 0.1.0 did it too.
+
+**How it showed.** Two of three workers were removed, and the master that confirmed it became the standby. The third was cut off just before `members add` brought the two back. That was confirmed, as was the third's removal, and the two had the next epoch.
+While they were down the leader lost its folder, and the cut healed. The third elected the standby and had that epoch for itself, which stood when the two returned. A leader on a disk from before the `add` does as the standby did.
+
+**Cause.** `change_members` lets workers join the few if it hears a quorum, which goes by heartbeats of up to a second ago. The two are then a majority with a kept member, so no quorum needs the third. It still is a quorum under the earlier roster, once every master has answered.
+
+**Left to try.** Count those who are added back as kept only once the few have saved that roster. Every master would have to know of that, so it takes a mark in the roster.
+
+**Test.** `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` in `quorums.rs` is expected to fail.
+
 ## A new member on an empty disk made the removed workers a quorum
 
 Found by a tester of recent fixes.

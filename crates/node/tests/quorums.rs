@@ -467,6 +467,32 @@ fn with_only_new_members(names: &[&str]) -> Stage {
     stage
 }
 
+/// `w0` is cut off just before the others are added back. The master that confirms that then loses its record, and so
+/// answers as one that is no further.
+#[test]
+#[ignore = "a known issue"]
+fn the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back() {
+    let confirmations =
+        |stage: &Stage, link| stage.orders_to(link).filter(|order| matches!(order, Order::Status(_))).count();
+    let [mut former, mut leader] = [(); 2].map(|()| {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+        stage
+    });
+    let operator = LinkId(98);
+    leader.say(operator, &change(&["w1", "w2"], &[], false));
+    for _ in 0..6 {
+        send_heartbeats(&mut leader, &[W1, W2], 1);
+        [W1, W2].into_iter().for_each(|link| leader.say(link, &leader.having_saved(link)));
+    }
+    [W0, W1, W2].into_iter().for_each(|link| former.hang_up(link));
+    former.greet_as(RESTARTED, "w0", WORKER, listing_two(caught_up_in(RUN, 1)));
+    former.report_roll_call(&[RESTARTED], answered());
+    former.answer_polls(&[RESTARTED]);
+    assert!(confirmations(&leader, operator) == 0 || !former.status().leads);
+}
+
 #[test]
 fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered() {
     for (is_confirmed, call, leads) in
