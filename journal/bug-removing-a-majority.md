@@ -88,28 +88,29 @@ Found by a tester of the core.
 | not chosen | why |
 |---|---|
 | The few are a quorum outright | The removed may have been added back at another master, without their knowing. |
+| A mark in the roster, for every master to see | It helps only while the master that confirmed is silent or wiped. A silent one takes `keep --force` anyway. |
 
-**Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent.
+**Cost.** One more save before such a removal is confirmed. Until the next release it still takes `keep --force` if a master is silent, or the leader has lost its record.
 
 **Tests.** `quorums.rs`: `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` and the two after it.
 
 ## The leader lost its record
 
-Found by a tester of the vote. Case: `shrunk_job_hangs_after_its_master_is_replaced`.
+Found by a tester of the vote, and still open. Case: `shrunk_job_hangs_after_its_master_is_replaced`.
 
-**How it showed.** As above, but the leader was replaced by one with an empty folder. Both masters answered, the two workers had run throughout, and the job waited for `keep --force`.
+**How it shows.** As above, but the leader is replaced by one with an empty folder. Both masters answer, the few have run throughout, and the job waits for `keep --force`.
 
 **Cause.** Only that record said that a quorum had saved the removal.
 
-**Fix.** A master's standing says so too, and workers pass it on in their roll calls. Another master takes it into its record if every worker that is left says so of this very roster and release,
-has caught up, and has just heard from every master. Any later quorum had one of those workers in it, so nothing has happened that they do not know of. The rest is as above.
+**Tried, and undone.** A master's standing said so too, and workers passed it on in their roll calls. A blank master believed it if every worker that was left said so, had caught up, and had just heard from every master.
+The argument was that any later quorum had one of those workers in it. That is false, and a tester of the vote had an epoch released twice in two ways:
 
-Processes that were all replaced at once may wake, and say the same. But their votes were then voided at every master, and a worker that hears of that vouches for nothing.
-A blank standby now tells of that though the run is not its own.
+| case | what happened |
+|---|---|
+| `the_few_missed_that_the_rest_are_back` | Three shrank to one, which was then cut off. The other two were added back, which made them a quorum without it. They removed it and got the next epoch. While they were down the leader lost its folder and the cut healed. The one vouched, and got that epoch whole, so two confirmed changes were lost too. |
+| `replaced_survivor_vouches` | The one was frozen and replaced, both masters lost their folders, and the old process woke and vouched. |
 
-**Still open.** If one of the few has restarted as well, the job waits. A mark in the roster, which workers save, would cover that, and was not chosen. Suppose that the others were added back, and the few then returned on disks from before that, while the rest were away.
-They would bring the same mark, and a minority on old disks would release epochs again. `the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted` is expected to fail.
+In the first, the blank master, the standby and the few hold just what they do when the job has only shrunk. So a mark in the roster, which workers save, would do no better.
+A wait that names its command is the lesser harm.
 
-**Cost.** One optional field in a standing, and one in a roll call.
-
-**Tests.** `test_the_few_that_a_removal_has_left_go_on_after_the_leader_has_lost_its_folder` in `tests/test_two_masters.py`; `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` and `a_blank_standby_tells_of_the_votes_that_it_has_voided_unasked` in `quorums.rs`.
+**Test.** `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` in `quorums.rs` is expected to fail.

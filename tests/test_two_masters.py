@@ -939,21 +939,3 @@ def test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_ba
         cluster.restart(name)
     restore_the_head(cluster, tmp_path)
     assert not any(slices_within(cluster, 1, ["w0"], 20))
-
-
-def test_the_few_that_a_removal_has_left_go_on_after_the_leader_has_lost_its_folder(up, corpus):
-    cluster = up(3)
-    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
-    cluster.restart("m1")
-    cluster.epoch(0)
-    leader = wait_until(
-        lambda: next((it for it in ("m0", "m1") if status_of(cluster, it).get("leads")), None), "one leads"
-    )
-    argv = [cluster.program, "members", flag(cluster, leader, "--listen"), "remove", "w1", "w2"]
-    subprocess.run(argv, check=True, timeout=PATIENCE_S)
-    assert status_of(cluster, leader)["members"] == ["w0"]
-    for name in ("w1", "w2", leader):
-        cluster.kill(name)
-    shutil.rmtree(flag(cluster, leader, "--dir"))
-    cluster.restart(leader)
-    assert_whole(cluster.epoch(1, ["w0"]), corpus)

@@ -123,13 +123,7 @@ pub struct RollCall {
     pub term: Term,
     /// All that have answered have saved that votes are [void](Voided) up to this term.
     pub voided: Option<Term>,
-    /// The last that a master has told it of, unless one has voided its vote.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub confirmed_minority: Option<ElectorateKey>,
 }
-
-/// The serial of a release, and a digest of a roster.
-pub type ElectorateKey = (u64, u64);
 
 /// Asks a worker to promise the order's term, and to accept the proposal if there is one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -175,11 +169,7 @@ pub struct Standing {
     /// [Of its roster](crate::job_state::Roster::signed_off).
     #[serde(default)]
     pub signed_off: (Term, u64),
-    /// Its roster leaves under half of the voters, and a quorum has saved that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub confirmed_minority: Option<ElectorateKey>,
-    /// In its own run. In answer to a node that has passed one on, in that one's run. In answer to any other, in the
-    /// last run that has one, if its own has none.
+    /// In its own run. In answer to a node that has passed one on, in that one's run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voided: Option<(Voided, Option<Seal>)>,
     pub ballot: Ballot,

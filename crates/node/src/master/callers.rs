@@ -8,7 +8,7 @@ use reshuffle_wire::{
         GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
         WorkerReport,
     },
-    election::{Ballot, ElectorateKey, Restart, RoundId, Voided, Voter},
+    election::{Ballot, Restart, RoundId, Voided, Voter},
     frame::Incarnation,
     status::Presence,
 };
@@ -128,16 +128,8 @@ impl Votes {
     }
 }
 
-/// A standing's ballot, run, sign-off, voided votes and confirmed minority, and if it lacks a quorum, its progress,
-/// whether it has heard of another, and whether it is unproven.
-type StandingKey = (
-    Ballot,
-    Option<RunId>,
-    (Term, u64),
-    Option<Voided>,
-    Option<ElectorateKey>,
-    Option<(Progress, bool, bool)>,
-);
+/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress, whether it has heard of another, and whether it is unproven.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool, bool)>);
 
 /// What a link has carried so far.
 #[derive(Default)]

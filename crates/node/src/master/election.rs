@@ -177,10 +177,6 @@ impl Master {
             has_heard_of_another: self.has_heard_of_another_than(self.record.state.roster.run),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
-            confirmed_minority: self
-                .record
-                .confirmed_minority
-                .filter(|_| self.record.is_minority_confirmed()),
             voided: self.sealed_void(self.record.state.roster.run),
             ballot: self.ballot(),
         }

@@ -66,8 +66,7 @@ impl Master {
         let Standing { ballot, run, progress, signed_off, voided, has_quorum, has_heard_of_another, .. } =
             standing;
         let without_quorum = (!has_quorum).then_some((progress, has_heard_of_another, standing.is_unproven));
-        let gist =
-            (ballot, run, signed_off, voided.map(|it| it.0), standing.confirmed_minority, without_quorum);
+        let gist = (ballot, run, signed_off, voided.map(|it| it.0), without_quorum);
         for (link, told) in self.links_told() {
             if told.standing.replace(gist) != Some(gist) {
                 links.push(link);

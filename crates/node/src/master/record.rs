@@ -3,7 +3,7 @@
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{JobState, LaunchId, LinkSettings, Roster, RunId, Seal, Term},
-    election::{ElectorateKey, Voided},
+    election::Voided,
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ pub struct Record {
     /// The last roster to leave under half of the voters that a quorum has saved: the serial then, and its digest.
     /// To lose this costs only an operator's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub confirmed_minority: Option<ElectorateKey>,
+    pub confirmed_minority: Option<(u64, u64)>,
     /// Before its first release, it was told that another master has had a later term, or has got further.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_heard_of_another: bool,
@@ -135,7 +135,7 @@ impl Record {
     }
 
     /// To sign the roster off again changes nobody's vote.
-    pub(super) fn electorate_key(&self) -> ElectorateKey {
+    fn electorate_key(&self) -> (u64, u64) {
         (self.state.serial(), Roster { term: 0, sign_offs: 0, ..self.state.roster.clone() }.digest())
     }
 

@@ -17,12 +17,7 @@ use reshuffle_wire::{
     election::{RollCall, Standing, Voided},
 };
 
-use super::{
-    Master,
-    callers::{WorkerSlot, clipped},
-    election::MAX_COUNT,
-    quorum::Witness,
-};
+use super::{Master, callers::clipped, election::MAX_COUNT, quorum::Witness};
 use crate::{Action, Exit, Outbox, Time, machine::ms};
 
 /// Time enough for a worker that knows as much as the standby to come.
@@ -36,10 +31,6 @@ impl Master {
         self.observe_term(now, self.roll_calls(now).map(|(call, _)| call.term).max().unwrap_or(0));
         if self.master_ahead(now).is_some() {
             self.note_another_master(out);
-        }
-        if !self.record.is_minority_confirmed() && self.the_few_vouch_for_the_removal(now) {
-            self.record.confirm_minority();
-            self.save(out);
         }
         if self.may_found_the_job(now) || self.other_masters_are_no_further(now) {
             if self.void_earlier_votes(now, out) {
@@ -118,12 +109,7 @@ impl Master {
                 let has_heard_of_another = self.has_heard_of_another_than(voided.0);
                 Standing { voided: self.sealed_void(voided.0), has_heard_of_another, ..self.standing(now) }
             }
-            // A blank standby's own run is not the asker's.
-            _ => {
-                let (standing, last) = (self.standing(now), self.record.voided.iter().rfind(|it| it.1 > 0));
-                let last = last.filter(|_| self.voided_term() == 0).and_then(|it| self.sealed_void(it.0));
-                Standing { voided: last.or(standing.voided), ..standing }
-            }
+            _ => self.standing(now),
         }
     }
 
@@ -194,22 +180,6 @@ impl Master {
         self.witness() == Witness::Workers
             && heard * 2 < self.electorate.voters().len()
             && !self.record.is_minority_confirmed()
-    }
-
-    /// Whether each worker that is left has a leader's word that a quorum has saved this roster. Any later quorum had
-    /// one of them, so none may have forgotten anything, or have been replaced as far as any master knows.
-    fn the_few_vouch_for_the_removal(&self, now: Time) -> bool {
-        let vouches = |slot: &WorkerSlot| {
-            let call = slot.report.as_ref().and_then(|report| report.roll_call.as_deref());
-            slot.is_live(now)
-                && slot.votes.is_caught_up()
-                && call.is_some_and(|call| {
-                    call.silent.is_none()
-                        && call.ahead.is_none()
-                        && call.confirmed_minority.is_some_and(|it| it == self.record.electorate_key())
-                })
-        };
-        self.electorate.required().iter().all(|name| self.workers.get(name).is_some_and(vouches))
     }
 
     pub(super) fn master_ahead(&self, now: Time) -> Option<(String, Time)> {

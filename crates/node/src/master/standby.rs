@@ -25,7 +25,6 @@ impl MasterConfig {
             has_settled_workers: false,
             waits_with_most: false,
             is_unproven: false,
-            confirmed_minority: None,
             does_without_the_asker: false,
             has_heard_of_another: false,
             progress: copy.map(|copy| copy.state.progress()).unwrap_or_default(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{
     control::{FromMaster, Order, RoleInfo, RunId, Term, ToMaster},
-    election::{ElectorateKey, RollCall, RoundId, Standing, Voter},
+    election::{RollCall, RoundId, Standing, Voter},
     message::{self, DecodeError},
 };
 
@@ -47,8 +47,6 @@ pub(crate) struct MasterLink {
     /// The highest that any master has given an order in.
     term: Term,
     voter: Voter,
-    /// For a master that lacks the record. It is not saved, since a disk may come back old.
-    confirmed_minority: Option<ElectorateKey>,
     /// A node serves one job for all its life.
     job: Option<JobId>,
     /// What was last found in place of the job's master, since that one was last heard.
@@ -81,7 +79,6 @@ impl MasterLink {
             avoided: None,
             search: Search::default(),
             term,
-            confirmed_minority: None,
             job: None,
             wrong_job: None,
         }
@@ -136,9 +133,7 @@ impl MasterLink {
 
     /// What the other masters have said, while the present one lacks a quorum.
     pub fn roll_call(&self, now: Time) -> Option<RollCall> {
-        let call = self.search.roll_call(now, &self.addresses, self.session.as_ref()?.address)?;
-        let confirmed_minority = self.confirmed_minority.filter(|_| self.voter.voided.is_none());
-        Some(RollCall { confirmed_minority, ..call })
+        self.search.roll_call(now, &self.addresses, self.session.as_ref()?.address)
     }
 
     pub fn will_dial(&self, now: Time) -> bool {
@@ -225,10 +220,7 @@ impl MasterLink {
             Order::Welcome { spec, .. } if self.is_other_job(spec.id()) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
             }
-            Order::Standing(standing) => {
-                self.confirmed_minority = standing.confirmed_minority.or(self.confirmed_minority);
-                self.search.set_standing(now, standing)
-            }
+            Order::Standing(standing) => self.search.set_standing(now, standing),
             order => return self.fence(now, term, order, out),
         }
         None

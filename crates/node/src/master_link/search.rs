@@ -242,7 +242,6 @@ pub(super) mod tests {
             has_settled_workers,
             waits_with_most: false,
             is_unproven: false,
-            confirmed_minority: None,
             does_without_the_asker: false,
             has_heard_of_another: false,
             progress,
