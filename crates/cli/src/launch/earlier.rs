@@ -68,7 +68,6 @@ impl Earlier {
             !self.living.is_empty() || self.outlook == Outlook::MayGoOn && !replies.iter().all(is_gone);
 
         let shares_etcd = last.has_etcd && args.has_etcd() && last.etcd_job == args.etcd_job;
-        let is_headless = self.outlook == Outlook::Headless;
         let is_locked = replies.iter().any(|reply| matches!(reply, Reply::Locked));
         let leads = || {
             args.etcd_of(last.job.id)
@@ -81,7 +80,7 @@ impl Earlier {
                 Some(awaited)
             }
             _ if !reports.is_empty() => {
-                let cannot_go_on = !last.evicts || is_headless;
+                let cannot_go_on = !last.evicts || self.outlook == Outlook::Headless;
                 let needs_this_machine = cannot_go_on && reports.iter().all(|report| report.misses_worker);
                 (!needs_this_machine).then(|| {
                     format!(
@@ -90,7 +89,7 @@ impl Earlier {
                     )
                 })
             }
-            _ if shares_etcd && is_locked && !is_headless && !args.replace && leads() => {
+            _ if shares_etcd && is_locked && !args.replace && leads() => {
                 Some(format!("{awaited}, which has other credentials; stop it there, or give --replace"))
             }
             _ if !may_go_on || shares_etcd => None,
