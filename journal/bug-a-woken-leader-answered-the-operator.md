@@ -7,9 +7,16 @@ Found by the check of promises (seed 961001). Case: `woken_leader_answers_the_op
 
 **Cause.** A command takes the first master that says that it leads. A master said so on heartbeats, and it does not count its own pause against those.
 
-**Fix.** If it has stood still for over 2 s and its workers list other masters, it says so only once a quorum has answered a round that began since. Commands meanwhile wait for the other masters, as they do for any that does not lead.
+**Fix.** If it has stood still for over 1 s and its workers list other masters, it says so only once a quorum has answered a round that began since. Commands meanwhile wait for the other masters, as they do for any that does not lead.
 To have every command wait for every master would cost a second whenever a standby is silent, and not help a command that was given only the first one's address.
 
 **Cost.** A round of votes after such a pause, until which `leads` is false.
 
 **Test.** `a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again` in `crates/node/tests/quorums.rs`.
+
+## Many short pauses
+
+Found by two testers of that fix. Cases: `stalling_leader_answers_the_operator`, `stuttering_leader_answers_the_operator`.
+
+The bound was 2 s at first, while a pause of over 1 s is not counted against heartbeats. A leader that was cut off and stalled for 1.6 s again and again, as on a machine that thrashes, therefore said for good that it led.
+Both now have the same bound (`a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers_have_voted_again`).

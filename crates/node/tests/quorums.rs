@@ -1450,3 +1450,15 @@ fn a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again
     stage.answer_polls(&[W0, W1, W2]);
     assert!(stage.status().leads);
 }
+
+/// No pause counts against the workers' heartbeats, so a series of short ones keeps those fresh for good.
+#[test]
+fn a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers_have_voted_again() {
+    let mut stage = leading(3);
+    for _ in 0..10 {
+        stage.stall(Duration::from_millis(1600), &[]);
+    }
+    assert!(!stage.status().leads);
+    stage.answer_polls(&[W0, W1, W2]);
+    assert!(stage.status().leads);
+}

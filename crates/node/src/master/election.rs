@@ -339,9 +339,9 @@ impl Master {
         }
     }
 
-    /// Workers bear twice this much silence, but a cut may have come first.
+    /// No pause of this length counts against the workers' heartbeats, and many in a row outlast their patience.
     fn may_have_slept_through_a_takeover(&self, now: Time) -> bool {
-        now > self.decided_at + 2 * SILENT_AFTER
+        now > self.decided_at + SILENT_AFTER
             && self.workers.values().any(|slot| slot.votes.knows_other_masters)
     }
 
