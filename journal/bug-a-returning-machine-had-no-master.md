@@ -12,6 +12,9 @@ Found by a tester of the operator's tools.
 
 **Test.** `test_a_machine_that_takes_its_place_back_starts_its_master_again` in `tests/test_launch_faults.py`.
 
+**A folder that cannot be written.** A tester of `run` found that such a machine now exited with 2 if its master's folder was read-only (`returned_master_cannot_start`).
+That is now looked at first, and it joins as a worker (`test_a_machine_that_cannot_write_its_masters_folder_takes_its_place_back_as_a_worker`).
+
 **Still open.** A replacement at another address cannot run that master, and the job still waits for it if no majority of the workers has run throughout
 (`test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address`). The launch sees just what it would if that machine were only cut off, and its master had gone further.
 On one host, with `MIN:MAX` and credentials, the address seems to differ too.

@@ -116,6 +116,9 @@ impl Launch {
     fn prepare_master_again(self: &Arc<Self>, start: &Start, number: usize) -> Result<()> {
         let port = start.masters.get(number).context("the head names no such master")?.port();
         ensure!(claim_port(port)? == port, "port {port} is in use");
+        let dir = self.folder.node_dir(Role::Master);
+        let is_writable = !dir.exists() || rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK).is_ok();
+        ensure!(is_writable, "cannot write in {}", dir.display());
         let job = self.args.job.resuming(Some(start.job.scheme));
         let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
