@@ -16,7 +16,7 @@ To have every command wait for every master would cost a second whenever a stand
 
 ## Many short pauses
 
-Found by two testers of that fix. Cases: `stalling_leader_answers_the_operator`, `stuttering_leader_answers_the_operator`.
+Found by a tester of that fix. Case: `stalling_leader_answers_the_operator`.
 
 The bound was 2 s at first, while a pause of over 1 s is not counted against heartbeats. A leader that was cut off and stalled for 1.6 s again and again, as on a machine that thrashes, therefore said for good that it led.
 Both now have the same bound (`a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers_have_voted_again`).
