@@ -177,10 +177,6 @@ impl Master {
             has_heard_of_another: self.has_heard_of_another_than(self.record.state.roster.run),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
-            confirmed_minority: self
-                .record
-                .confirmed_minority
-                .filter(|_| self.record.is_minority_confirmed()),
             voided: self.sealed_void(self.record.state.roster.run),
             ballot: self.ballot(),
         }
@@ -343,9 +339,9 @@ impl Master {
         }
     }
 
-    /// Workers bear twice this much silence, but a cut may have come first.
+    /// No pause of this length counts against the workers' heartbeats, and many in a row outlast their patience.
     fn may_have_slept_through_a_takeover(&self, now: Time) -> bool {
-        now > self.decided_at + 2 * SILENT_AFTER
+        now > self.decided_at + SILENT_AFTER
             && self.workers.values().any(|slot| slot.votes.knows_other_masters)
     }
 
