@@ -76,6 +76,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |
+| `test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-nodes-gave-up-for-a-manifest.md), which a job's new master must outlast. |
 
 ## Bytes
 

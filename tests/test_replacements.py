@@ -789,3 +789,9 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 3)
     assert status_of(cluster, "m0")["epoch"] is None
+
+
+def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
+    place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
+    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
+    assert exit_code_within(45, subprocess.Popen(["reshuffle", "master", *place, *job])) == 2
