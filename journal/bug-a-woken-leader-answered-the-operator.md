@@ -20,3 +20,12 @@ Found by a tester of that fix. Case: `stalling_leader_answers_the_operator`.
 
 The bound was 2 s at first, while a pause of over 1 s is not counted against heartbeats. A leader that was cut off and stalled for 1.6 s again and again, as on a machine that thrashes, therefore said for good that it led.
 Both now have the same bound (`a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers_have_voted_again`).
+
+## A pause in every round
+
+Found by a tester of both fixes, and still open. Case: `a_stalling_leader_never_releases`.
+
+A leader that stalled for 1.3 s again and again, and ran for 10 ms in between with a round trip of 20 ms, released nothing in 45 s. Before the fixes it took 4 s. Each pause begins a new round, so the votes that it then reads are for the one before.
+The workers hear it often enough to stay. The fixes stand, since they end a wrong answer and this is a wait.
+
+Left to try: let an open round finish, and only then begin the one that `leads` needs. `a_master_that_stalls_in_every_round_still_counts_the_votes` is expected to fail.

@@ -1488,3 +1488,19 @@ fn a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers
     stage.answer_polls(&[W0, W1, W2]);
     assert!(stage.status().leads);
 }
+
+/// Once the promises are counted, it polls with a proposal.
+#[test]
+#[ignore = "a known issue"]
+fn a_master_that_stalls_in_every_round_still_counts_the_votes() {
+    let goes_on = |stall_ms| {
+        let mut stage = Stage::start(config(1), Some(record_of(1)), AnyLedger { is_shared: false });
+        come_as_before(&mut stage, 0, Vec::new());
+        for _ in 0..10 {
+            stage.now += Duration::from_millis(stall_ms);
+            stage.vote(W0);
+        }
+        stage.orders_to(W0).any(|order| matches!(order, Order::Poll(poll) if poll.proposal.is_some()))
+    };
+    assert_eq!([300, 1300].map(goes_on), [true, true]);
+}

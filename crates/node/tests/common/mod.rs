@@ -60,7 +60,7 @@ impl Ledger for AnyLedger {
 pub struct Stage {
     master: Master,
     pub out: Outbox,
-    now: Time,
+    pub now: Time,
 }
 
 impl Stage {
