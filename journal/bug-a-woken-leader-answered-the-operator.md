@@ -23,9 +23,9 @@ Both now have the same bound (`a_leader_that_stalls_again_and_again_says_that_it
 
 ## A pause in every round
 
-Found by a tester of both fixes, and still open. Case: `a_stalling_leader_never_releases`.
+Found by a tester of both fixes. Case: `a_stalling_leader_never_releases`.
 
-A leader that stalled for 1.3 s again and again, and ran for 10 ms in between with a round trip of 20 ms, released nothing in 45 s. Before the fixes it took 4 s. Each pause begins a new round, so the votes that it then reads are for the one before.
-The workers hear it often enough to stay. The fixes stand, since they end a wrong answer and this is a wait.
+A leader that stalled for 1.3 s again and again, and ran for 10 ms in between with a round trip of 20 ms, released nothing in 45 s. Before the fixes it took 4 s. Each pause began a new round, so the votes that it then read were for the one before.
+The workers heard it often enough to stay.
 
-Left to try: let an open round finish, and only then begin the one that `leads` needs. `a_master_that_stalls_in_every_round_still_counts_the_votes` is expected to fail.
+An open round now finishes, and only then does the one that `leads` needs begin (`a_master_that_stalls_in_every_round_still_counts_the_votes`).

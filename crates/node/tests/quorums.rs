@@ -1491,7 +1491,6 @@ fn a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers
 
 /// Once the promises are counted, it polls with a proposal.
 #[test]
-#[ignore = "a known issue"]
 fn a_master_that_stalls_in_every_round_still_counts_the_votes() {
     let goes_on = |stall_ms| {
         let mut stage = Stage::start(config(1), Some(record_of(1)), AnyLedger { is_shared: false });

@@ -333,9 +333,16 @@ impl Master {
     pub(super) fn doubt_lead_after_a_pause(&mut self, now: Time) {
         if self.may_have_slept_through_a_takeover(now) {
             self.election.woke_at = Some(now);
-            if self.election.phase != Phase::Waiting {
-                self.election.call_for_a_round();
-            }
+        }
+    }
+
+    /// An open round finishes first, or a master that stalls in each would never count any votes.
+    pub(super) fn call_for_a_round_if_in_doubt(&mut self) {
+        let Election { confirmed, woke_at, .. } = self.election;
+        if self.election.round.state == RoundState::Closed
+            && confirmed.is_some_and(|(_, began)| Some(began) < woke_at)
+        {
+            self.election.call_for_a_round();
         }
     }
 

@@ -294,6 +294,7 @@ impl Master {
             self.call_the_roll(now, out);
             self.campaign_if_followed(now, out);
             self.count_votes(now, out);
+            self.call_for_a_round_if_in_doubt();
             self.begin_generation_if_voted(now, out);
             self.evict(now, out);
             self.sign_off_changes(now, out);
