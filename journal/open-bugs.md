@@ -20,7 +20,11 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
+| `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
+| `test_ranks_agree_that_an_epoch_is_over_though_only_one_has_gradients` | Each [goes by its own gradients](bug-a-finished-epoch-ran-again.md). |
+| `test_a_spawned_process_may_get_a_dataset_whose_transform_refers_to_the_loader` | [The loader's copy loads its state](bug-a-pickled-loader-began-again.md) while the dataset's is still empty. |
 | `test_a_state_is_given_after_a_threads_pass_of_copies_in_futures` | The counts are [those of a loop whose thread still holds a batch](bug-a-threads-pass-was-refused.md#still-open), and nothing else shows. |
+| `test_a_state_leaves_out_the_last_batches_of_a_thread_that_a_second_wrapper_holds`, `test_a_state_leaves_out_a_threads_last_batch_until_the_loop_has_trained_on_it` | An empty queue [looks like a pass that the loop has finished](bug-a-threads-pass-was-refused.md#still-open). |
 | `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). No fix is possible. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
@@ -56,7 +60,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_job_that_has_shrunk_to_one_machine_is_not_taken_for_a_trial_that_was_there_first` | A later line of one machine that is behind [is taken for a trial](bug-run-took-another-jobs-folder.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
-| `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away` | Each resume [holds the manifest to the corpus](bug-a-manifest-hid-a-changed-corpus.md), and cannot while that is away. |
 | `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` | A machine that has moved [looks like one that is only tried](bug-a-successor-revived-an-earlier-launch.md), which must not end the job. |
 | `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` | That [looks like a cut](bug-a-leftover-held-a-launch-up.md), behind which the earlier launch could go on. |
 | `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` | Its master does not answer those credentials, and [not to wait ended a healthy job](bug-a-trial-stopped-a-job-through-etcd.md). |
@@ -69,9 +72,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
-| `test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so` | It takes a call that broke off for [a master that may have a job](bug-a-sender-waited-for-the-wrong-corpus.md), and keeps that answer while no master runs. |
-| `test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries` | It [tries the other `--corpus-rules` next](bug-a-sender-waited-for-the-wrong-corpus.md), which mostly give the same manifest, and so takes the flag for the cause. |
-| `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` | Its master [waits for the job's corpus](bug-a-master-with-no-manifest-exited-on-a-changed-file.md), and `up` for that master. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |

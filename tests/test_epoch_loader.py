@@ -361,6 +361,22 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
 
 
+class OwnsItsTransform:
+    def __init__(self, socket):
+        dataset = Dataset(socket, tail="pad", transform=self.decode)
+        self.loader = EpochLoader(DataLoader(dataset, 8, num_workers=1, multiprocessing_context="spawn"))
+
+    def decode(self, key, _sample):
+        return {"x": int(Path(key).stem)}
+
+
+def test_a_spawned_process_may_get_a_dataset_whose_transform_refers_to_the_loader(up):
+    loader, loop = OwnsItsTransform(up(1).socket("w0")).loader, Loop()
+    with suppress(RuntimeError):  # the DataLoader's process has died
+        train_from_next_epoch(loader, loop)
+    assert len(loop.stepped_on) == 101 * EPOCHS
+
+
 def test_a_position_from_before_the_first_step_leaves_out_its_batches(open_dataset, order):
     loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
     _optimizer = torch.optim.SGD(model.parameters())
@@ -1013,6 +1029,47 @@ def test_an_overflow_on_one_rank_ends_no_epoch(up, tmp_path):
     run_group(tmp_path, overflow_on_one_rank, [up(1).socket("w0")] * 2)
 
 
+def skip_the_last_step_on_all_ranks(folder, rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+    loader, loop, scaler = EpochLoader(DataLoader(dataset, 4)), Loop(), torch.amp.GradScaler("cpu")
+    for number, batch in enumerate(loader):
+        loop.optimizer.zero_grad()
+        scaler.scale(loop.model(**batch)["loss"] * (torch.inf if number == 12 else 1)).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+    loader.load_state_dict(loader.state_dict())
+    (folder / f"{rank}.json").write_text(json.dumps(list(range(loader.next_epoch, EPOCHS))))
+
+
+def test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step(up, tmp_path):
+    run_group(tmp_path, partial(skip_the_last_step_on_all_ranks, tmp_path), [up(1).socket("w0")] * 2)
+    assert [(tmp_path / f"{rank}.json").read_text() for rank in range(2)] == ["[1]"] * 2
+
+
+def train_a_head_under_fsdp(folder, accumulation, rank, socket):
+    """Only the last rank's shard has gradients. The last batch has no step."""
+    from torch.distributed.fsdp import FullyShardedDataParallel
+
+    layers = torch.nn.Sequential(torch.nn.Embedding(101, 4).requires_grad_(False), torch.nn.Linear(4, 1))
+    model = FullyShardedDataParallel(layers, use_orig_params=True, device_id=torch.device("cpu"))
+    dataset = Dataset(socket, tail="pad", transform=lambda key, _: int(Path(key).stem))
+    loader, optimizer = EpochLoader(DataLoader(dataset, 4)), torch.optim.SGD(model.parameters())
+    for number, batch in enumerate(loader, 1):
+        model(batch).sum().backward()
+        if number % accumulation == 0 and number < 13:
+            optimizer.step()
+            optimizer.zero_grad()
+    if accumulation > 1:
+        optimizer.zero_grad()
+    (folder / f"{rank}.json").write_text(json.dumps(loader.state_dict()["is_over"]))
+
+
+@pytest.mark.parametrize("accumulation", [1, 4])
+def test_ranks_agree_that_an_epoch_is_over_though_only_one_has_gradients(up, tmp_path, accumulation):
+    run_group(tmp_path, partial(train_a_head_under_fsdp, tmp_path, accumulation), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
 def step_at_the_length_under_no_sync(rank, socket):
     def syncs(number, batches):
         return number % 4 == 0 or number == batches
@@ -1414,6 +1471,33 @@ def test_a_state_is_given_after_a_threads_pass_of_copies_in_futures(open_dataset
     with suppress(reshuffle.Error):
         samples = samples_before(loader)
     assert samples == 101
+
+
+def is_refused_or_leaves_out_the_rest(loader, loop):
+    with suppress(reshuffle.Error):
+        return samples_before(loader) <= len(loop.stepped_on)
+    return True
+
+
+def test_a_state_leaves_out_the_last_batches_of_a_thread_that_a_second_wrapper_holds(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in fetch_ahead(copy_on_a_thread(loader), 2):
+        loop.train(batch)
+        assert is_refused_or_leaves_out_the_rest(loader, loop)
+
+
+def test_a_state_leaves_out_a_threads_last_batch_until_the_loop_has_trained_on_it(open_dataset):
+    def fetch():
+        for batch in loader:
+            batches.put(batch)
+
+    loader, loop, batches = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), Queue(2)
+    (thread := Thread(target=fetch, daemon=True)).start()
+    for _ in range(len(loader) - 1):
+        loop.train(batches.get())
+    batches.get()
+    thread.join()
+    assert is_refused_or_leaves_out_the_rest(loader, loop)
 
 
 def test_a_state_may_be_saved_on_a_thread(open_dataset):
