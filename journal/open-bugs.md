@@ -38,12 +38,13 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk` | It [looks like a power cut after which one machine stays down](bug-a-restored-head-served-the-past.md#still-open), when released slices must be served. |
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped` | [Nobody is left to say](bug-slice-of-a-former-leader.md) that it was replaced. |
+| `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` | Those who are added back [confirm that without any of the few](bug-removing-a-majority.md#the-few-missed-that-the-rest-were-added-back). No fix has been tried. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
 | `a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped` | Its master [cannot be told from a replacement that has guessed at its job](bug-a-standby-began-another-job.md), whose other master has fallen silent. |
 | `a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address` | A few workers whose names that job misses [cannot be told from its own, wiped](bug-a-new-jobs-workers-served-an-old-one.md), which must go back to it. |
-| `the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted` | They [look like workers on old disks](bug-removing-a-majority.md#the-leader-lost-its-record), whose job has taken the others back since. |
+| `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` | [Only the leader's record says that a quorum has saved the removal](bug-removing-a-majority.md#the-leader-lost-its-record). To let the few vouch for it released an epoch twice. |
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
@@ -58,10 +59,10 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_job_that_has_shrunk_to_one_machine_is_not_taken_for_a_trial_that_was_there_first` | A later line of one machine that is behind [is taken for a trial](bug-run-took-another-jobs-folder.md). |
 | `test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight` | The copy [has just what a restored backup has](bug-a-copy-stood-for-the-original.md). |
-| `test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials` | The lost head's folder knows nothing of the forced removal, so the job [looks like a leftover](bug-a-trial-stopped-a-job-through-etcd.md), and its master cannot be asked. |
 | `test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` | It [looks like two jobs that share a node](bug-jobs-met-at-one-port.md), which must not mix. |
 | `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` | A machine that has moved [looks like one that is only tried](bug-a-successor-revived-an-earlier-launch.md), which must not end the job. |
 | `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` | That [looks like a cut](bug-a-leftover-held-a-launch-up.md), behind which the earlier launch could go on. |
+| `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` | Its master does not answer those credentials, and [not to wait ended a healthy job](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
 | `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 
@@ -71,11 +72,11 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
-| `a_leader_that_hears_nobody_between_many_short_pauses_does_not_say_that_it_leads` | Such a pause is not counted against the heartbeats, yet is too short to [call for a vote](bug-a-woken-leader-answered-the-operator.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |
+| `test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-nodes-gave-up-for-a-manifest.md), which a job's new master must outlast. |
 
 ## Bytes
 

@@ -467,6 +467,32 @@ fn with_only_new_members(names: &[&str]) -> Stage {
     stage
 }
 
+/// `w0` is cut off just before the others are added back. The master that confirms that then loses its record, and so
+/// answers as one that is no further.
+#[test]
+#[ignore = "a known issue"]
+fn the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back() {
+    let confirmations =
+        |stage: &Stage, link| stage.orders_to(link).filter(|order| matches!(order, Order::Status(_))).count();
+    let [mut former, mut leader] = [(); 2].map(|()| {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+        stage
+    });
+    let operator = LinkId(98);
+    leader.say(operator, &change(&["w1", "w2"], &[], false));
+    for _ in 0..6 {
+        send_heartbeats(&mut leader, &[W1, W2], 1);
+        [W1, W2].into_iter().for_each(|link| leader.say(link, &leader.having_saved(link)));
+    }
+    [W0, W1, W2].into_iter().for_each(|link| former.hang_up(link));
+    former.greet_as(RESTARTED, "w0", WORKER, listing_two(caught_up_in(RUN, 1)));
+    former.report_roll_call(&[RESTARTED], answered());
+    former.answer_polls(&[RESTARTED]);
+    assert!(confirmations(&leader, operator) == 0 || !former.status().leads);
+}
+
 #[test]
 fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered() {
     for (is_confirmed, call, leads) in
@@ -500,44 +526,21 @@ fn the_few_go_on_as_well_under_a_later_leader_that_has_seen_the_removal_saved() 
     assert!(stage.status().leads);
 }
 
-/// Whether a blank master is elected by `w0` alone, which passes on what it was told after so many had saved the removal.
-fn the_few_elect_a_blank_master(savers: usize, w0: Voter, call: RollCall) -> bool {
-    let mut stage = leading(3);
-    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
-    [W0, W1][..savers].iter().for_each(|&link| stage.say(link, &stage.having_saved(link)));
-    let copy = JobState { roster: stage.roster_of(W0), ..record().state };
-    let confirmed_minority = stage.standing_told_to(W0).confirmed_minority;
-    let mut blank = Stage::new(3, Default::default());
-    blank.greet_as(RESTARTED, "w0", remembering(Some(copy), None), listing_two(w0));
-    send_heartbeats(&mut blank, &[RESTARTED], 6);
-    blank.report_roll_call(&[RESTARTED], RollCall { confirmed_minority, ..call });
-    blank.answer_polls(&[RESTARTED]);
-    blank.status().leads
-}
-
-#[test]
-fn the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record() {
-    assert!(the_few_elect_a_blank_master(2, caught_up_in(RUN, 1), answered()));
-    assert!(!the_few_elect_a_blank_master(1, caught_up_in(RUN, 1), answered()));
-    assert!(!the_few_elect_a_blank_master(2, caught_up_in(RUN, 1), silent_standby()));
-}
-
-/// It may be back on an old disk, and the job have gone on with those who were removed.
 #[test]
 #[ignore = "a known issue"]
-fn the_few_go_on_under_a_master_that_has_lost_its_record_though_they_have_restarted() {
-    assert!(the_few_elect_a_blank_master(2, Voter::default(), answered()));
-}
-
-/// So processes that were replaced do not vouch for a removal.
-#[test]
-fn a_blank_standby_tells_of_the_votes_that_it_has_voided_unasked() {
-    let (mut standby, voided) = (Stage::new(3, Default::default()), Voided(RUN + 1, 1));
-    let passed_on = Some((standby.status().spec.id(), voided, None));
-    for (link, voided) in [(LinkId(98), passed_on), (LinkId(99), None)] {
-        standby.say(link, &ToMaster::AskStanding { voided, follows: None, worker: None });
+fn the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record() {
+    let mut stage = leading(3);
+    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+    [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    let copy = JobState { roster: stage.roster_of(W0), ..record().state };
+    let mut blank = Stage::new(3, Default::default());
+    for link in [W0, RESTARTED] {
+        blank.greet_as(link, "w0", remembering(Some(copy.clone()), None), listing_two(caught_up_in(RUN, 1)));
     }
-    assert_eq!(standby.standing_told_to(LinkId(99)).voided, Some((voided, None)));
+    send_heartbeats(&mut blank, &[RESTARTED], 6);
+    blank.report_roll_call(&[RESTARTED], answered());
+    blank.answer_polls(&[RESTARTED]);
+    assert!(blank.status().leads, "{:?}", blank.status().next.and_then(|next| next.blocked));
 }
 
 #[test]
@@ -1474,10 +1477,29 @@ fn a_leader_that_wakes_says_that_it_leads_only_once_the_workers_have_voted_again
     assert!(stage.status().leads);
 }
 
+/// No pause counts against the workers' heartbeats, so a series of short ones keeps those fresh for good.
 #[test]
-#[ignore = "a known issue"]
-fn a_leader_that_hears_nobody_between_many_short_pauses_does_not_say_that_it_leads() {
+fn a_leader_that_stalls_again_and_again_says_that_it_leads_only_once_the_workers_have_voted_again() {
     let mut stage = leading(3);
-    (0..10).for_each(|_| stage.stall(Duration::from_millis(1600), &[]));
+    for _ in 0..10 {
+        stage.stall(Duration::from_millis(1600), &[]);
+    }
     assert!(!stage.status().leads);
+    stage.answer_polls(&[W0, W1, W2]);
+    assert!(stage.status().leads);
+}
+
+/// Once the promises are counted, it polls with a proposal.
+#[test]
+fn a_master_that_stalls_in_every_round_still_counts_the_votes() {
+    let goes_on = |stall_ms| {
+        let mut stage = Stage::start(config(1), Some(record_of(1)), AnyLedger { is_shared: false });
+        come_as_before(&mut stage, 0, Vec::new());
+        for _ in 0..10 {
+            stage.now += Duration::from_millis(stall_ms);
+            stage.vote(W0);
+        }
+        stage.orders_to(W0).any(|order| matches!(order, Order::Poll(poll) if poll.proposal.is_some()))
+    };
+    assert_eq!([300, 1300].map(goes_on), [true, true]);
 }
