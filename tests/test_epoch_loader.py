@@ -10,7 +10,7 @@ import pickle
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from functools import partial
-from itertools import islice, pairwise, product
+from itertools import chain, islice, pairwise, product
 from pathlib import Path
 from queue import Queue
 from tempfile import TemporaryDirectory
@@ -823,6 +823,22 @@ class Wrapper:
 class OnAThread(Wrapper):
     def __iter__(self):
         return fetch_on_a_thread(self.loader, 1)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made(lightning_parts, order):
+    class Eager(Wrapper):
+        def __iter__(self):
+            batches = iter(self.loader)
+            return chain(list(islice(batches, 5)), batches)
+
+    make_trainer, make_module, make_data = lightning_parts
+    module, data = make_module(), make_data()
+    unwrapped = data.train_dataloader
+    data.train_dataloader = lambda: Eager(unwrapped())
+    with suppress(reshuffle.Error):
+        make_trainer().fit(module, data)
+    assert module.model.trained_on == order
 
 
 @pytest.mark.filterwarnings("ignore")
