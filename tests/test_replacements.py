@@ -200,7 +200,7 @@ def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     restart(cluster, "m0")
     await_a_wait_or_exit(cluster, "m0")
     assert cluster.exit_status("m0") is None
-    # Now it has the manifest of the corpus as it was changed.
+    # It must have left no manifest of the corpus as it was changed.
     restart(cluster, "m0")
     undo()
     assert_goes_on(cluster, "m0", corpus)
@@ -334,6 +334,43 @@ def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, t
         wait_until(lambda: has_open(cluster.nodes["s0"]["pid"], lock.name), "s0 tries the other rules")
         undo()
     assert_goes_on(cluster, "s0", corpus)
+
+
+@pytest.mark.usefixtures("folder")
+def test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], check=True)
+    argv = cluster.nodes["m0"]["argv"]
+    del argv[argv.index("--manifest") : argv.index("--manifest") + 2]
+    restart(cluster, "m0")
+    await_a_wait_or_exit(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
+def test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m0", "--manifest", index(tmp_path))
+    restart(cluster, "m0")
+    await_a_wait_or_exit(cluster, "m0")
+    assert cluster.exit_status("m0") == 2
+    assert "or a new --dir" in cluster.log.read_text()
+
+
+def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.stop()
+    add_a_file(corpus, folder := tmp_path / "corpus")
+    subprocess.run(
+        ["reshuffle", "index", folder, "--manifest", flag(cluster, "m0", "--manifest")], check=True
+    )
+    argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
 def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):
@@ -752,3 +789,9 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
     with pytest.raises(TimeoutError):
         cluster.connect("w0").epoch(1, 3)
     assert status_of(cluster, "m0")["epoch"] is None
+
+
+def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
+    place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
+    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
+    assert exit_code_within(45, subprocess.Popen(["reshuffle", "master", *place, *job])) == 2

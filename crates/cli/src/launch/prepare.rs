@@ -116,6 +116,9 @@ impl Launch {
     fn prepare_master_again(self: &Arc<Self>, start: &Start, number: usize) -> Result<()> {
         let port = start.masters.get(number).context("the head names no such master")?.port();
         ensure!(claim_port(port)? == port, "port {port} is in use");
+        let dir = self.folder.node_dir(Role::Master);
+        let is_writable = !dir.exists() || rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK).is_ok();
+        ensure!(is_writable, "cannot write in {}", dir.display());
         let job = self.args.job.resuming(Some(start.job.scheme));
         let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
@@ -459,9 +462,31 @@ impl Launch {
         let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
         let here = self.request().origin.corpus;
         let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
-        let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
-        let check = || indexing::check_files(corpus, given, strays);
-        indexing::outlasting_outages(|| false, check).map_err(|error| match error {
+        let check = |strays| indexing::check_files(corpus, given, strays);
+        let outcome = match has_moved {
+            true => indexing::outlasting_outages(|| false, || check(Strays::Refuse)),
+            false => check(Strays::Ignore),
+        };
+        let is_unmounted = || match &corpus.location {
+            Location::Folder(folder) => folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
+            _ => false,
+        };
+        // The workers' disks may hold all that the job needs.
+        if let Err(error) = &outcome
+            && !has_moved
+            && (error.is_transient() || is_unmounted())
+        {
+            let cause = if error.is_transient() {
+                error.to_string()
+            } else {
+                format!("{} is empty", corpus.location)
+            };
+            logging::warning(&format!(
+                "the job resumes with no check of its corpus against --manifest: {cause}"
+            ));
+            return Ok(());
+        }
+        outcome.map_err(|error| match error {
             CorpusError::Changed { name, change, .. } => anyhow!(
                 "{name} {change} after {} was made; undo that, or give the --manifest of the corpus as it is now",
                 given.path().display()

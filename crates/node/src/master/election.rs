@@ -177,10 +177,6 @@ impl Master {
             has_heard_of_another: self.has_heard_of_another_than(self.record.state.roster.run),
             progress: self.record.state.progress(),
             signed_off: self.record.state.roster.signed_off(),
-            confirmed_minority: self
-                .record
-                .confirmed_minority
-                .filter(|_| self.record.is_minority_confirmed()),
             voided: self.sealed_void(self.record.state.roster.run),
             ballot: self.ballot(),
         }
@@ -337,15 +333,22 @@ impl Master {
     pub(super) fn doubt_lead_after_a_pause(&mut self, now: Time) {
         if self.may_have_slept_through_a_takeover(now) {
             self.election.woke_at = Some(now);
-            if self.election.phase != Phase::Waiting {
-                self.election.call_for_a_round();
-            }
         }
     }
 
-    /// Workers bear twice this much silence, but a cut may have come first.
+    /// An open round finishes first, or a master that stalls in each would never count any votes.
+    pub(super) fn call_for_a_round_if_in_doubt(&mut self) {
+        let Election { confirmed, woke_at, .. } = self.election;
+        if self.election.round.state == RoundState::Closed
+            && confirmed.is_some_and(|(_, began)| Some(began) < woke_at)
+        {
+            self.election.call_for_a_round();
+        }
+    }
+
+    /// No pause of this length counts against the workers' heartbeats, and many in a row outlast their patience.
     fn may_have_slept_through_a_takeover(&self, now: Time) -> bool {
-        now > self.decided_at + 2 * SILENT_AFTER
+        now > self.decided_at + SILENT_AFTER
             && self.workers.values().any(|slot| slot.votes.knows_other_masters)
     }
 
