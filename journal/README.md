@@ -157,6 +157,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
 - [Lightning validated early after a resume](bug-lightning-validated-early.md)
+- [Lightning, and wrappers that read ahead](bug-lightning-and-wrappers-that-read-ahead.md)
 - [Lightning resumed a bare `EpochLoader` at epoch 0](bug-lightning-was-given-an-epoch-loader.md)
 - [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)

@@ -842,6 +842,26 @@ def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_ma
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead(lightning_parts, order, tmp_path):
+    class Ahead(Wrapper):
+        def __iter__(self):
+            return fetch_ahead(self.loader, 2)
+
+    def wrapped():
+        data = make_data()
+        unwrapped = data.train_dataloader
+        data.train_dataloader = lambda: Ahead(unwrapped())
+        return data
+
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed = make_trainer(max_steps=3), make_module(), make_module()
+    trainer.fit(module, wrapped())
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, wrapped(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
     from transformers import TrainingArguments
 
