@@ -17,3 +17,5 @@ With `--senders 0` the corpus may be out of the launch's reach, and the manifest
 **A bug of the fix.** A resume waited out an outage of the store, and exited with 2 at an empty mount point, though the disks held all that it needed. Found by a tester of launches (case `resume_during_an_outage`).
 Now it warns and goes on, unless the corpus has moved. The cost is that files rewritten behind such an outage go unseen until a sender reads them, or the next resume.
 The test is `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away` in `tests/test_run.py`.
+
+**Still open.** It exits with 2 if the bare mount point holds any file, where 0.1.0 resumed (`test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file`).

@@ -14,3 +14,6 @@
 Found by a tester of the corpus (cases `up_waits_on_a_changed_corpus`, `master_waits_for_another_job`, `corpus_put_back_during_a_try`). Now such a `--manifest` asks for another job, and is refused; a master that waits keeps what it makes of the changed corpus apart.
 One in the cache asks for nothing, since a sender may have made it (`head_shares_a_cache_beside_a_stray`). The master does exit if that sender shares its `--manifest` path. `up` also refuses if its master takes back a manifest that `index` had set aside.
 The tests are `test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache`, `test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again`, `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` and `test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir`.
+
+**Still open.** While it waits it answers no roll call, so workers that have all restarted elect no other master, as when it exited
+(`test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut`).

@@ -21,3 +21,5 @@ On one host, with `MIN:MAX` and credentials, the address seems to differ too.
 Only the operator can tell, by `members keep --force` or by launching again.
 
 **Cases.** `returned_machine_has_no_master`.
+
+And the machine exits with 2 if its master's folder can be written but the record cannot be read (`test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a_worker`).

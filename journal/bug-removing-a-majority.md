@@ -127,3 +127,16 @@ In the first, the blank master, the standby and the few hold just what they do w
 A wait that names its command is the lesser harm.
 
 **Test.** `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` in `quorums.rs` is expected to fail.
+
+## The few forgot that the rest were added back
+
+Found by a tester of recent fixes, and still open. Case: `the_few_forgot_that_the_rest_are_back`. 0.1.0 did it too.
+
+**How it shows.** Two of three workers are removed, and the master that confirmed it becomes the standby. They are added back, all three save that, and they get the next epoch.
+Then the leader and the third worker lose their folders while the two are down. The third elects the standby, and gets that epoch whole. It does so on an old disk too.
+
+**Cause.** Under the standby's roster the third is a quorum by itself once every master has answered, and nothing in reach remembers a later one.
+
+**Left to try.** Let the few go on only if one of them has run throughout. A job that has shrunk would then wait for `--force` after a power cut.
+
+**Test.** `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` in `tests/test_two_masters.py` is expected to fail.

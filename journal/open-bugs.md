@@ -50,6 +50,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
+| `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` | The former leader [sees just what it would if the job had only shrunk](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back). No fix has been tried. |
+| `test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut` | Restarted workers need every master's answer, and it [gives none until it has a manifest](bug-a-master-with-no-manifest-exited-on-a-changed-file.md). No fix has been tried. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
 | `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). No fix is possible. |
 | `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` | Workers that call only the standby [may be processes that were replaced](bug-a-leader-out-of-reach-kept-its-lease.md). A fix was undone for that. |
@@ -66,6 +68,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` | That [looks like a cut](bug-a-leftover-held-a-launch-up.md), behind which the earlier launch could go on. |
 | `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` | Its master does not answer those credentials, and [not to wait ended a healthy job](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
+| `test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a_worker` | The launch [tries only whether the folder can be written](bug-a-returning-machine-had-no-master.md). No fix has been tried. |
+| `test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file` | [Only an empty folder](bug-a-manifest-hid-a-changed-corpus.md) is taken for one that is unmounted. No fix has been tried. |
 | `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 
 ## A worker, its disk and the corpus

@@ -174,6 +174,19 @@ def test_a_machine_that_cannot_write_its_masters_folder_takes_its_place_back_as_
     finish([*others, back])
 
 
+def test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a_worker(site, corpus):
+    *others, lost = site.launch("abc", "--masters", 3)
+    train([*others, lost], 0, corpus)
+    lost.cut_power()
+    (record := lost.dir / "run-0/master/job.json").unlink(missing_ok=True)
+    record.symlink_to("/proc/self/mem")  # to read it gives EIO
+    back = site.start("c", "--masters", 3, NNODES=3, NODE_RANK=2)
+    wait_until(lambda: "run-0/master" in back.log.read_text(), "it has tried that folder")
+    assert "master is not started again" in back.log.read_text()
+    train([*others, back], 1, corpus)
+    finish([*others, back])
+
+
 def test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address(
     network, corpus, monkeypatch
 ):

@@ -221,6 +221,21 @@ def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus,
     assert_goes_on(cluster, name, samples)
 
 
+def test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    standby = describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    add_a_file(corpus, tmp_path / "corpus")
+    cluster.restart("m0")
+    await_a_wait_or_exit(cluster, "m0")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    assert all(slices_within(cluster, 1, cluster.workers, 20))
+
+
 def test_a_sender_with_no_manifest_refuses_another_selection_in_mid_job(up, corpus, tmp_path):
     (tmp_path / "corpus/a.tmp").write_bytes(b"left out")
     cluster = up(3, "--exclude", "*.tmp")

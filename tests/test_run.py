@@ -593,6 +593,19 @@ def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(s
     train([machine], 1, corpus)
 
 
+def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)
+    finish(machines)
+    (tmp_path / "corpus").rename(tmp_path / "unmounted")
+    (tmp_path / "corpus").mkdir()
+    (tmp_path / "corpus/NOT_MOUNTED").touch()
+    [machine] = site.launch("a", "--manifest", "manifest")
+    wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it begins or ends")
+    assert machine.process.poll() is None
+    train([machine], 1, corpus)
+
+
 def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):
     train(machines := site.launch("a"), 0, corpus)
     finish(machines)

@@ -545,6 +545,27 @@ def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
     assert_whole(cluster.epoch(1, ["w0"]), corpus)
 
 
+def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up):
+    cluster, rest = up(3), ["w1", "w2"]
+    standby = describe_second_master(cluster)
+    cluster.restart("m1")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    cluster.epoch(0)
+    cluster.command("members", "remove", *rest)
+    cluster.kill("m0")
+    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
+    cluster.restart("m0")
+    subprocess.run([cluster.program, "members", standby, "add", *rest], check=True, timeout=PATIENCE_S)
+    cluster.epoch(1)
+    for name in ("m1", *cluster.workers):
+        cluster.kill(name)
+    for name in ("m1", "w0"):
+        shutil.rmtree(flag(cluster, name, "--dir"))
+        cluster.restart(name)
+    [part] = slices_within(cluster, 1, ["w0"], 30)
+    assert part is None or list(part.members) == cluster.workers
+
+
 def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
     earlier = stopped_after_four_epochs(up(3))
     cluster = up(3)
