@@ -63,16 +63,25 @@ The same tester found that a standby which had never led refused even `--force`,
 
 ## The few missed that the rest were added back
 
-Found by a tester of the vote, and still open. Case: `a_former_leader_goes_by_a_removal_taken_back`. 0.1.0 did it too.
+Found by a tester of the vote. Case: `a_former_leader_goes_by_a_removal_taken_back`. 0.1.0 did it too.
 
 **How it showed.** Two of three workers were removed, and the master that confirmed it became the standby. The third was cut off just before `members add` brought the two back. That was confirmed, as was the third's removal, and the two had the next epoch.
 While they were down the leader lost its folder, and the cut healed. The third elected the standby and had that epoch for itself, which stood when the two returned. A leader on a disk from before the `add` does as the standby did.
 
-**Cause.** `change_members` lets workers join the few if it hears a quorum, which goes by heartbeats of up to a second ago. The two are then a majority with a kept member, so no quorum needs the third. It still is a quorum under the earlier roster, once every master has answered.
+**Cause.** `change_members` let workers join the few if it heard a quorum, which goes by heartbeats of up to a second ago. The two are then a majority with a kept member, so no quorum needs the third. It still is a quorum under the earlier roster, once every master has answered.
 
-**Left to try.** Count those who are added back as kept only once the few have saved that roster. Every master would have to know of that, so it takes a mark in the roster.
+**Fix.** The master sends such a roster to nobody else until one of the few has saved it (`first_to_save` in its record). Until then it polls nobody, and has no quorum without one of them.
+With no etcd a roster reaches another master only through a worker, so whoever acts on this one does so after that save. The few are a quorum only all together, so they bring a former leader the later roster, for which it has no confirmation.
+`--force` ends the wait, and begins a generation.
 
-**Test.** `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` in `quorums.rs` is expected to fail.
+| not chosen | why |
+|---|---|
+| Only the operator's answer waits for the few | Those added back would have the roster, and could take it to another master. |
+| A mark in the roster | It changes what workers store and are sent, and takes a second roster to clear. |
+
+**Cost.** One more save by a worker and by the master, only for a change that lets somebody join half of the voters or fewer. If all of those go just then, it takes `--force`, as it did a second later.
+
+**Tests.** `quorums.rs`: `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` and the one after it.
 
 ## A new member on an empty disk made the removed workers a quorum
 

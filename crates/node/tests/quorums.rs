@@ -470,7 +470,6 @@ fn with_only_new_members(names: &[&str]) -> Stage {
 /// `w0` is cut off just before the others are added back. The master that confirms that then loses its record, and so
 /// answers as one that is no further.
 #[test]
-#[ignore = "a known issue"]
 fn the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back() {
     let confirmations =
         |stage: &Stage, link| stage.orders_to(link).filter(|order| matches!(order, Order::Status(_))).count();
@@ -491,6 +490,22 @@ fn the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back(
     former.report_roll_call(&[RESTARTED], answered());
     former.answer_polls(&[RESTARTED]);
     assert!(confirmations(&leader, operator) == 0 || !former.status().leads);
+}
+
+#[test]
+fn those_added_back_hear_of_it_once_one_of_the_few_has_saved_it_or_on_force() {
+    for force in [false, true] {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+        stage.say(LinkId(98), &change(&["w1", "w2"], &[], false));
+        assert_eq!([W0, W1].map(|link| stage.roster_of(link).members.contains("w1")), [true, false]);
+        match force {
+            true => stage.say(LinkId(97), &change(&[], &["w0"], true)),
+            false => stage.say(W0, &stage.having_saved(W0)),
+        }
+        assert!(stage.roster_of(W1).members.contains("w1"));
+    }
 }
 
 #[test]
@@ -557,6 +572,7 @@ fn members_can_be_added_and_removed_among_new_ones_whose_predecessors_are_gone()
     assert!(stage.status().leads);
 
     stage.say(OPERATOR, &change(&["n1"], &[], false));
+    stage.say(n0, &stage.having_saved(n0));
     stage.report_roll_call(&[n0, n1], answered());
     stage.answer_polls(&[n0, n1]);
     assert_eq!((stage.status().leads, stage.status().members.count()), (true, 2));
@@ -657,6 +673,7 @@ fn all_members_can_be_replaced_one_by_one_within_an_epoch() {
         stage.greet_as(link, &new, WORKER, Voter { knows_other_masters: true, ..Voter::default() });
         links.push(link);
         stage.say(operator, &change(&[&new], &[&old], false));
+        stage.say(W2, &stage.having_saved(W2));
         links.iter().for_each(|&link| stage.vote(link));
         links.iter().for_each(|&link| stage.say(link, &stage.having_saved(link)));
         assert!(stage.orders_to(operator).any(|order| matches!(order, Order::Status(_))), "{old}");

@@ -149,6 +149,7 @@ impl Master {
             && self.doubtful_copy.is_none()
             && !self.awaits_standbys
             && !self.may_be_left_over()
+            && self.has_one_of_the_first(&counts)
             && self.electorate.is_quorum(self.workers.values().filter(|slot| counts(slot)), self.witness())
     }
 
@@ -460,7 +461,10 @@ impl Master {
                 !self.is_quorum(|slot| slot.votes.polled == number && slot.is_live(now))
             }
         };
-        if !is_needed || !self.is_quorum(|slot| slot.told.welcome && slot.is_live(now)) {
+        if !is_needed
+            || !self.record.first_to_save.is_empty()
+            || !self.is_quorum(|slot| slot.told.welcome && slot.is_live(now))
+        {
             return;
         }
         let round = number + 1;

@@ -125,6 +125,14 @@ impl Master {
                  or take its address out of their --master"
             );
         }
+        if !self.has_one_of_the_first(|slot| slot.is_live(now)) {
+            let first = self.record.first_to_save.iter();
+            return format!(
+                "the job may have gone on with {}; bring them back; or, once they are stopped, go on without them by {}",
+                some_of(first.clone()),
+                removal_command(first, " --force")
+            );
+        }
         let members = self.record.state.roster.members.names();
         let missing: BTreeSet<_> =
             members.iter().chain(self.electorate.required()).filter(|name| !self.hears(now, name)).collect();

@@ -193,6 +193,7 @@ impl Master {
         roster.launch = Launch { id: *id, after_serial: state.serial(), has_other_members };
         (roster.evicted, roster.first_members) = (Vec::new(), None);
         self.record.sealed_under = self.sealer.id();
+        self.record.first_to_save.clear();
         self.adopt_roster(now, roster, "a launch", out);
     }
 }

@@ -291,6 +291,7 @@ impl Master {
             for (link, request) in std::mem::take(&mut self.deferred) {
                 self.on_first_message(now, link, request, out);
             }
+            self.publish_roster_if_saved(out);
             self.call_the_roll(now, out);
             self.campaign_if_followed(now, out);
             self.count_votes(now, out);

@@ -139,9 +139,13 @@ impl Master {
         let (state, mut orders) = (&self.record.state, Vec::new());
         let (term, sealer) = (self.record.term, Some(&self.sealer).filter(|_| self.is_sealed()));
         let seal = LazyCell::new(|| sealer?.seal_state(term, state));
-        for slot in self.workers.values_mut() {
+        let first = &self.record.first_to_save;
+        for (name, slot) in &mut self.workers {
             let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
             orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
+            if !first.is_empty() && !first.contains(name) {
+                continue;
+            }
             let told = slot.told.directive.replace(key);
             if told != Some(key) {
                 // A new goal makes a worker expect the stream anew. So does an early release, which keeps its id.

@@ -35,6 +35,10 @@ pub struct Record {
     /// To lose this costs only an operator's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmed_minority: Option<(u64, u64)>,
+    /// The few that a removal had left, while none has saved the roster that lets others join them. No other worker is
+    /// sent it until then, or those could go on without the few, who are still a quorum under the roster before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_to_save: Vec<String>,
     /// Before its first release, it was told that another master has had a later term, or has got further.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_heard_of_another: bool,
@@ -66,7 +70,7 @@ pub trait Ledger {
 impl Record {
     /// With no figures and no events.
     pub fn new(term: Term, state: JobState) -> Self {
-        let (is_in_doubt, sealed_under, voided, confirmed_minority) = Default::default();
+        let (is_in_doubt, sealed_under, voided, confirmed_minority, first_to_save) = Default::default();
         let (has_heard_of_another, masters, link, corpus, epochs, events) = Default::default();
         Self {
             term,
@@ -75,6 +79,7 @@ impl Record {
             sealed_under,
             voided,
             confirmed_minority,
+            first_to_save,
             has_heard_of_another,
             masters,
             link,

@@ -251,6 +251,7 @@ impl Master {
 
     fn restore(&mut self, now: Time, name: &str, restored: JobState, out: &mut Outbox) {
         self.doubtful_copy = None;
+        self.record.first_to_save.clear();
         let state = &mut self.record.state;
         let has_other_members = state.roster.members != restored.roster.members;
         (state.roster, state.release, state.jump) = (restored.roster, restored.release, restored.jump);

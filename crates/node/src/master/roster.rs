@@ -98,16 +98,21 @@ impl Master {
             if self.electorate.kept_against_half().is_le()
                 && !after.required().is_subset(self.electorate.required())
                 && self.witness() == Witness::Workers
-                && !self.hears_quorum(now)
             {
-                if !force {
+                if self.hears_quorum(now) {
+                    // Heartbeats may be old, so the few have yet to show that they are here.
+                    if !force && self.record.first_to_save.is_empty() {
+                        self.record.first_to_save = self.electorate.required().iter().cloned().collect();
+                    }
+                } else if force {
+                    roster.awaits_generation = true;
+                } else {
                     return Err(format!(
                         "the job may have gone on with {}; ask the master that they follow, or bring them here; \
                          or, once they are stopped for good, repeat this with --force",
                         some_of(self.electorate.required().iter())
                     ));
                 }
-                roster.awaits_generation = true;
             }
             // Those who were removed still elect nobody without one of the few, and none of those is elsewhere.
             let stays_confirmed = self.record.is_minority_confirmed()
@@ -124,6 +129,11 @@ impl Master {
             self.withdraw_outdated_proposal();
         }
         if force {
+            if !std::mem::take(&mut self.record.first_to_save).is_empty() {
+                let roster = &mut self.record.state.roster;
+                (roster.version, roster.awaits_generation) = (roster.version + 1, true);
+                self.save(out);
+            }
             self.go_on_from_the_copy();
             // The word is for masters that are stopped. Those that run must still hear of processes that were replaced.
             if !self.hears_quorum(now) {
@@ -226,14 +236,28 @@ impl Master {
     fn is_roster_safe(&self) -> bool {
         let roster = &self.record.state.roster;
         let digest = roster.digest();
-        // A worker that is challenged may have come back already, with another disk than the one that it saved on.
-        let savers = self.workers.values().filter(|slot| {
-            slot.report.as_ref().is_some_and(|it| it.saved_roster == digest)
-                && slot.told.unanswered_challenge.is_none()
-        });
+        let savers = self.workers.values().filter(|slot| has_saved(slot, digest));
         self.election.is_won()
             && !roster.awaits_generation
             && self.electorate.is_quorum(savers, self.witness())
+    }
+
+    /// Whether this holds for one of the few who are to save the roster first, or nobody is.
+    pub(super) fn has_one_of_the_first(&self, counts: impl Fn(&WorkerSlot) -> bool) -> bool {
+        let first = &self.record.first_to_save;
+        first.is_empty() || first.iter().filter_map(|name| self.workers.get(name)).any(counts)
+    }
+
+    /// One is enough, since the few are a quorum only all together.
+    pub(super) fn publish_roster_if_saved(&mut self, out: &mut Outbox) {
+        if self.record.first_to_save.is_empty() {
+            return;
+        }
+        let digest = self.record.state.roster.digest();
+        if self.has_one_of_the_first(|slot| has_saved(slot, digest)) {
+            self.record.first_to_save.clear();
+            self.save(out);
+        }
     }
 
     /// Whichever master made the removal, since those who were removed may be switched off at any time.
@@ -312,6 +336,12 @@ impl Master {
             slot.rights = self.electorate.rights(name);
         }
     }
+}
+
+/// A worker that is challenged may have come back already, with another disk than the one that it saved on.
+fn has_saved(slot: &WorkerSlot, digest: u64) -> bool {
+    slot.report.as_ref().is_some_and(|it| it.saved_roster == digest)
+        && slot.told.unanswered_challenge.is_none()
 }
 
 fn forget_the_oldest(removed: &mut Vec<String>) {
