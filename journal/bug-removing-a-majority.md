@@ -79,7 +79,7 @@ With no etcd a roster reaches another master only through a worker, so whoever a
 | Only the operator's answer waits for the few | Those added back would have the roster, and could take it to another master. |
 | A mark in the roster | It changes what workers store and are sent, and takes a second roster to clear. |
 
-**Cost.** One more save by a worker and by the master, only for a change that lets somebody join half of the voters or fewer. If all of those go just then, it takes `--force`, as it did a second later.
+**Cost.** One more save by a worker and by the master, only for a change that lets somebody join half of the voters or fewer. If all of those go just then, it takes `--force`, as it did a second later. So it does if none of their disks takes the write.
 
 **Tests.** `quorums.rs`: `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` and the one after it.
 
