@@ -229,6 +229,12 @@ fn a_job_with_credentials_begins_after_two_masters_took_changes_that_neither_con
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_worker_asks_for_no_epoch_of_its_own_accord_when_it_comes_from_a_master_with_another_history() {
+    faults_of_passing(590_002_280..590_002_281);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20)
         .chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10)
