@@ -18,6 +18,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). |
 | `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |
+| `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made` | Lightning makes its first iterator before it names the epoch, and naming it begins again a pass that has gone beyond a peek. [The fix that was tried](bug-lightning-and-wrappers-that-read-ahead.md#what-was-tried) led into the next bug. |
+| `test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead` | A Trainer's step [counts every batch that has been taken](bug-lightning-and-wrappers-that-read-ahead.md#causes). |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
@@ -38,7 +40,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk` | It [looks like a power cut after which one machine stays down](bug-a-restored-head-served-the-past.md#still-open), when released slices must be served. |
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped` | [Nobody is left to say](bug-slice-of-a-former-leader.md) that it was replaced. |
-| `the_few_elect_no_former_leader_once_their_removal_of_the_rest_was_taken_back` | Those who are added back [confirm that without any of the few](bug-removing-a-majority.md#the-few-missed-that-the-rest-were-added-back). No fix has been tried. |
 | `a_forced_removal_does_not_split_a_job_whose_other_side_runs` | No master can tell a side that is cut off from a dead one, which is why [it takes `--force`](bug-removing-a-majority.md). |
 | `a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` | [Nothing on that side remembers](bug-a-majority-of-replaced-workers.md) that they were replaced. No fix is possible. |
 | `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` | They are [message for message a new job](bug-quorums-that-had-forgotten.md) whose standby is not running. |
