@@ -60,6 +60,12 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | be4ef53 | seeds 961001 to 961012: each transport, with and without etcd, 5 and 17 members, with no round left out | 73 | 387 | 4,687 | D30 in 1, below |
 | be4ef53 | large samples, seed 961015; `--upgrade-from` 9c50b6a, 961013 and 961014 | 18 | 106 | 1,346 | D11 in 1, while 9c50b6a still ran |
 | be4ef53 | `--launches`, seeds 961016 to 961019. One began under 9c50b6a | 11 | 90 | 276 | D74 and D76 in 1, below |
+| 4123acc | seeds 962001 to 962009 and 962013 to 962015: each transport, with and without etcd, 5 and 17 members, with no round left out | 52 | 326 | 4,425 | D28 in 1 |
+| 4123acc | large samples, seed 962017; `--upgrade-from` 9c50b6a, 962010 and 962016 | 10 | 54 | 636 | D28 in 1 |
+| 4123acc | the rounds that change members or aim at masters: seeds 962018 and 962019 | 10 | 24 | 727 | none |
+| 4123acc | `--launches`, seeds 962011 and 962012. One began under 9c50b6a | 4 | 35 | 157 | none |
+| 5f0f3ec | mostly the rounds that change members: seeds 962021 to 962029, of which the last began under 9c50b6a. No round left out, 962030 | 61 | 296 | 5,515 | D28 in 1 |
+| 5f0f3ec | `--launches`, on the rounds that lose nodes, machines or launches: seed 962031 | 1 | 8 | 27 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -110,6 +116,9 @@ By hand, `status` then gave the old epoch and `slice` the keys of earlier member
 
 **The wait at be4ef53** (seed 961016) was of an elastic launch with no etcd. The one before had been killed, and its head's machine was lost as this one began, so only one of its three members was left to come.
 The launch asked for `--replace`, as [the guide](../docs/run.md#after-losing-a-machine) says, and gave up. The check gives that flag only in `earlier_launch_wakes`, and so still reports this.
+
+**The reports at 4123acc and 5f0f3ec** (seeds 962009, 962016 and 962023) were all the product's, and the known issue of D28: with no etcd, one worker stayed down and all the others restarted.
+The advice of `status` worked each time.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
