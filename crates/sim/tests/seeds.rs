@@ -235,6 +235,18 @@ fn a_worker_asks_for_no_epoch_of_its_own_accord_when_it_comes_from_a_master_with
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset() {
+    faults_of_passing(90_015_653..90_015_654);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
+    faults_of_passing(7_090_018_036..7_090_018_037);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20)
         .chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10)
