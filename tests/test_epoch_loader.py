@@ -14,7 +14,7 @@ from itertools import chain, islice, pairwise, product
 from pathlib import Path
 from queue import Queue
 from tempfile import TemporaryDirectory
-from threading import Thread
+from threading import Thread, current_thread
 from unittest.mock import patch
 
 import pytest
@@ -1463,6 +1463,39 @@ def test_a_state_is_refused_while_a_thread_is_ahead_of_the_loop(open_dataset, le
         else:
             assert samples_before(loader) == len(loop.stepped_on)
     assert samples_before(loader) == 101
+
+
+def test_a_thread_that_fetches_reads_no_gradients_which_the_loop_may_be_freeing(open_dataset):
+    readers = set()
+
+    class Watched(torch.nn.Parameter):
+        def __getattribute__(self, name):
+            if name == "grad" and has_stepped:
+                readers.add(current_thread())
+            return super().__getattribute__(name)
+
+    has_stepped, weight = False, Watched(torch.zeros(1))
+    loader, optimizer = EpochLoader(DataLoader(open_dataset(), 8)), torch.optim.SGD([weight])
+    for _ in range(EPOCHS):
+        for number, _ in enumerate(fetch_on_a_thread(loader, 2), 1):
+            weight.sum().backward()
+            if number % 4 == 0:
+                optimizer.step()
+                optimizer.zero_grad()
+                has_stepped = True
+    assert readers == {current_thread()}
+
+
+def test_an_epoch_is_over_if_its_last_gradients_are_dropped_behind_a_thread(open_dataset):
+    loader, model = EpochLoader(DataLoader(open_dataset(), 8)), Model()
+    optimizer = torch.optim.SGD(model.parameters())
+    for number, batch in enumerate(fetch_on_a_thread(loader, 0), 1):
+        model(**batch)["loss"].backward()
+        if number % 4 == 0:
+            optimizer.step()
+            optimizer.zero_grad()
+    optimizer.zero_grad()
+    assert loader.state_dict()["is_over"]
 
 
 def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(open_dataset):

@@ -111,7 +111,7 @@ class Reader:
     has_run_out: bool = False
     has_worked_since_end: bool = False
     has_left_gradients: bool = False
-    """Whether the optimizer showed any as it ran out."""
+    """Whether the optimizer showed any as it ran out, or behind a thread while they accumulated."""
     place: int | None = None
     """Where the program read it, unless that was under `no_grad`."""
     thread: threading.Thread = field(default_factory=threading.current_thread)
@@ -195,6 +195,8 @@ class Readers:
             pace.held.see_work(losses, is_open=reader.is_open, passes=pace.passes, steps=pace.rounds)
             if losses is not None:
                 reader.handover.see_backward()
+                if self._is_beside_the_loop(reader) and step_watch().is_accumulating:
+                    reader.has_left_gradients = reader.has_left_gradients or bool(last_gradients())
         if self._first_step and losses is not None:
             self._first_step.note_backward(losses)
 
@@ -243,7 +245,7 @@ class Readers:
             self._has_read_on |= reader in self._readers and reader.has_read_on
             if reader.has_run_out:
                 reader.consumer = current_consumer()
-                reader.has_left_gradients = reader.trained < reader.taken and bool(last_gradients())
+                reader.has_left_gradients |= reader.trained < reader.taken and bool(last_gradients())
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
             if reader in self._readers and not self._may_be_training(reader):
@@ -413,8 +415,7 @@ class Readers:
 
     def _is_beside_the_loop(self, reader: Reader) -> bool:
         """Whether it is read on another thread than that which works."""
-        working = step_watch().last_thread or threading.main_thread()
-        return not self._count_own_steps and reader.thread is not working
+        return not self._count_own_steps and reader.thread is not step_watch().working_thread
 
     def _has_had_all_of_a_threads(self, reader: Reader) -> bool:
         """Whether the loop has got the last batch that a thread fetched, and no gradients wait."""

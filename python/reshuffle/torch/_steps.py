@@ -74,6 +74,15 @@ class StepWatch:
         register_optimizer_step_post_hook(self._see_step)
         call_before_backward(self._see_backward)
 
+    @property
+    def working_thread(self) -> threading.Thread:
+        return self.last_thread or threading.main_thread()
+
+    @property
+    def is_accumulating(self) -> bool:
+        """Whether the latest backward pass has followed another, with no step in between."""
+        return self.passes > self._passes_at_step + 1
+
     def count(self) -> int | None:
         """Goes up if there has been a step since the last call. None if steps cannot be seen."""
         if self._has_compiled_step:
@@ -325,6 +334,9 @@ def last_gradients() -> list[Any] | None:
     """Those that the optimizer which stepped last would step on now. None if unknown, or among ranks."""
     groups = getattr(last_optimizer(), "__dict__", {}).get("param_groups")
     if not groups or has_other_ranks():
+        return None
+    # PyTorch crashes if a wrapper's thread reads a gradient that the loop's is freeing.
+    if threading.current_thread() is not step_watch().working_thread and not is_called_from("state_dict"):
         return None
     gradients = (getattr(it, "grad", None) for group in groups for it in group["params"])
     return [it for it in gradients if it is not None]
