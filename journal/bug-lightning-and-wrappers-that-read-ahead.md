@@ -1,24 +1,39 @@
 # Lightning, and wrappers that read ahead
 
-Both bugs are open. The first was found by a tester of training loops, and the second by the author of an attempt to fix it. Cases: `lightning_wrapper_reads_at_iter` and `split_model_behind_an_eager_thread`.
+The first bug was found by a tester of training loops, and the others by the authors of its fixes. Cases: `lightning_wrapper_reads_at_iter` and `split_model_behind_an_eager_thread`.
 
-## How they show
+## How they showed
 
-1. Our data module's loader is wrapped, and the wrapper reads more than three batches as soon as its iterator is made, as `BackgroundGenerator` can. The fit raises that the epoch was set in mid-pass. On a thread it can hang, and a split model's ranks can crash. 0.1.0 ran it. Test: `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made`.
-2. A wrapper that fetches ahead only once a batch is wanted does run. But a resume from mid-epoch misses the batches that it held, and nothing raises. Test: `test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead`.
+1. Our data module's loader was wrapped, and the wrapper read more than three batches as soon as its iterator was made, as `BackgroundGenerator` can. The fit raised that the epoch was set in mid-pass. On a thread it could hang, and a split model's ranks could crash. 0.1.0 ran it.
+2. A wrapper that fetched ahead only once a batch was wanted did run. But a resume from mid-epoch missed the batches that it held, and nothing raised.
+3. A wrapper with no length ended the fit with a `TypeError`. 0.1.0 ran it.
 
 ## Causes
 
-1. Lightning makes its first iterator as it sets up the data, and names the epoch later. Naming it begins again a pass that has gone beyond a peek. In later epochs the name comes first.
-2. If a trainer counts its own steps, `Readers._add_work` puts every batch that has been taken down to the next step.
+1. Lightning makes two iterators as it sets up the data, one only to see that it can, and names the epoch later. Naming it begins again a pass that has gone beyond a peek. In later epochs the name comes first.
+2. If a trainer counted its own steps, every batch that had been taken was put down to the next step.
+3. To ask whether Lightning's `CombinedLoader` was there took its length.
 
-## What was tried
+## Fixes
 
-The loop's `_load_combined_loader_states` is the last call before that first `iter()`. There, each wrapper was replaced for one `iter()` by a stand-in that returns `itertools.chain(wrapper)`. So the wrapper began to read only when a batch was wanted, on every rank alike.
+They had to come together: to mend only the first traded an error for the second.
 
-Both cases then passed, and so did a resume from an epoch's end. But the wrapper now met the second bug. It read five batches, the fit stopped after three, and the resume missed two: 186 samples of 202. That trades an error for a wrong answer, so it was taken out.
+1. Lightning's check makes no iterator of our data module's loaders, and its other one is of a stand-in. The wrapper's own is made as the epoch's loop starts.
+2. `Lead` is told of each batch that the wrapper takes, and each that Lightning gets. A step counts the batches up to the one that Lightning has:
+   - If that is the very object which the loader gave, its number is known.
+   - Else, if the wrapper has the loader's length, it hands over one for one. On the loop's thread it holds no more than it did at first, and has passed over any others.
+   - Else, if it has no length, it holds as many as it took for its first batch beyond those for its second. Lightning then fetches one ahead itself, which is left out too.
+   - Behind a thread those counts depend on timing. With neither the object nor the length, a checkpoint in mid-epoch raises.
 
-## Left to try
+So no answer depends on a rank's timing. With no wrapper, none of this runs.
 
-- Fix the second bug first. At each step, note how many batches Lightning's fetcher has had in this pass, and count no more than those. That is the same on all ranks, also behind a thread. It is right only for a wrapper that passes batches on one for one: behind one that merges or drops them, a resume would repeat some. A length that differs from the loader's would show most of those.
-- Then put off `iter()` as above. That cannot help a wrapper with no length, from which Lightning takes a batch as it makes the iterator. For those, give the first iterator no batches, and make another once the epoch has been named.
+**Cost.** A wrapper no longer fills up during the hooks before the first batch. We rely on three more private names of Lightning's.
+A wrapper that passes over a pass's first batch and copies the others now has one batch repeated by a resume, as below. That is rarer than one which copies what it has fetched ahead, as to a GPU.
+
+**Tests.** `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made` and the next three in `test_epoch_loader.py`.
+
+## Still open
+
+- A wrapper takes two batches and yields a new object, and then one for each. It may hold the second, and then a resume must begin with that. Or it has dropped the first, and then a resume must not. The calls are the same, and we err towards a repeat. On a thread the same goes for any batch that is dropped.
+- A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before.
+- A wrapper that reads before its `__iter__`, as in its constructor, has taken batches before `Lead` follows any. To take its pass over would work on the loop's thread. On another, each rank's timing would decide whether a batch is recognized, and so whether the checkpoint raises. It has not been tried. Such a wrapper serves one epoch only.

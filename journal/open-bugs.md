@@ -18,8 +18,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). |
 | `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |
-| `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made` | Lightning makes its first iterator before it names the epoch, and naming it begins again a pass that has gone beyond a peek. [The fix that was tried](bug-lightning-and-wrappers-that-read-ahead.md#what-was-tried) led into the next bug. |
-| `test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead` | A Trainer's step [counts every batch that has been taken](bug-lightning-and-wrappers-that-read-ahead.md#causes). |
+| `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. |
+| `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |

@@ -15,7 +15,7 @@ from pathlib import Path
 from queue import Queue
 from tempfile import TemporaryDirectory
 from threading import Thread, current_thread
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 import torch
@@ -825,39 +825,118 @@ class OnAThread(Wrapper):
         return fetch_on_a_thread(self.loader, 1)
 
 
-@pytest.mark.filterwarnings("ignore")
-def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made(lightning_parts, order):
-    class Eager(Wrapper):
-        def __iter__(self):
-            batches = iter(self.loader)
-            return chain(list(islice(batches, 5)), batches)
+def at_once(loader):
+    batches = iter(loader)
+    return chain(list(islice(batches, 5)), batches)
 
-    make_trainer, make_module, make_data = lightning_parts
-    module, data = make_module(), make_data()
+
+def copies(batches):
+    return ({"x": it["x"].clone()} for it in batches)
+
+
+def in_pairs(loader):
+    batches = iter(loader)
+    while pair := list(islice(batches, 2)):
+        yield {"x": torch.cat([it["x"] for it in pair])}
+
+
+def wrapped(data, read, length=len):
+    """Puts a data module's loader behind a wrapper whose `__iter__` is `read(loader)`."""
+
+    class Reading(Wrapper):
+        __len__ = length and (lambda self: length(self.loader))
+
+        def __iter__(self):
+            return read(self.loader)
+
     unwrapped = data.train_dataloader
-    data.train_dataloader = lambda: Eager(unwrapped())
-    with suppress(reshuffle.Error):
-        make_trainer().fit(module, data)
-    assert module.model.trained_on == order
+    data.train_dataloader = lambda: Reading(unwrapped())
+    return data
+
+
+@pytest.fixture
+def stop_and_resume(lightning_parts, tmp_path):
+    """Gives what a fit of so many steps and its resume train on, with the arguments of `wrapped`."""
+    make_trainer, make_module, make_data = lightning_parts
+
+    def train(steps, *wrapper, **options):
+        trainer, module, resumed = make_trainer(max_steps=steps, **options), make_module(), make_module()
+        trainer.fit(module, wrapped(make_data(), *wrapper))
+        trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+        make_trainer(**options).fit(resumed, wrapped(make_data(), *wrapper), ckpt_path=path)
+        return module.model.trained_on + resumed.model.trained_on
+
+    return train
 
 
 @pytest.mark.filterwarnings("ignore")
-def test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead(lightning_parts, order, tmp_path):
-    class Ahead(Wrapper):
-        def __iter__(self):
-            return fetch_ahead(self.loader, 2)
-
-    def wrapped():
-        data = make_data()
-        unwrapped = data.train_dataloader
-        data.train_dataloader = lambda: Ahead(unwrapped())
-        return data
-
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made(
+    lightning_parts, order, length
+):
     make_trainer, make_module, make_data = lightning_parts
-    trainer, module, resumed = make_trainer(max_steps=3), make_module(), make_module()
-    trainer.fit(module, wrapped())
+    for reload in (0, 1):
+        module, read = make_module(), Mock(wraps=at_once)
+        make_trainer(reload_dataloaders_every_n_epochs=reload).fit(module, wrapped(make_data(), read, length))
+        assert module.model.trained_on == order
+        assert read.call_count == EPOCHS, "an iterator that is dropped may leave a thread reading"
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead(stop_and_resume, order, length):
+    for steps in (1, 3, 12, 13, 15):
+        assert stop_and_resume(steps, lambda it: fetch_ahead(it, 2), length) == order
+        assert stop_and_resume(steps, lambda it: copies(at_once(it)), length) == order
+        assert stop_and_resume(steps, lambda it: fetch_on_a_thread(it, 2), length) == order
+    assert (
+        stop_and_resume(2, lambda it: copies(fetch_ahead(it, 2)), length, accumulate_grad_batches=3) == order
+    )
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_follows_a_threads_copies_only_by_the_wrappers_length(stop_and_resume, order):
+    def read(loader):
+        return fetch_on_a_thread(copies(loader), 2)
+
+    assert stop_and_resume(3, read) == stop_and_resume(13, read, None) == order
+    with pytest.raises(reshuffle.Error, match="the loader's __len__"):
+        stop_and_resume(3, read, None)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightnings_checkpoint_counts_what_a_wrapper_has_merged_or_passed_over(stop_and_resume, order):
+    def without(first):
+        return lambda loader: (it for it in loader if it["x"].tolist() != order[first : first + 8])
+
+    assert stop_and_resume(3, in_pairs, None) == order
+    assert stop_and_resume(3, lambda it: fetch_ahead(without(0)(it), 2)) == order[8:]
+    assert stop_and_resume(3, lambda it: copies(without(8)(it))) == order[:8] + order[16:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch(stop_and_resume, order):
+    def read(loader):
+        return copies(it for it in loader if it["x"].tolist() != order[:8])
+
+    assert stop_and_resume(3, read) == order[8:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead(stop_and_resume, order):
+    trained = stop_and_resume(3, lambda it: in_pairs(fetch_ahead(it, 2)), lambda _: 7)
+    assert trained == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=3), make_module(), make_module(), make_data()
+    unwrapped = data.train_dataloader
+    data.train_dataloader = lambda: at_once(unwrapped())
+    trainer.fit(module, data)
     trainer.save_checkpoint(tmp_path / "last.ckpt")
-    make_trainer().fit(resumed, wrapped(), ckpt_path=tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
     assert module.model.trained_on + resumed.model.trained_on == order
 
 

@@ -1,27 +1,35 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
 import threading
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack
-from dataclasses import asdict, fields
+from dataclasses import asdict, dataclass, fields
 from functools import partial
+from itertools import repeat
 from types import SimpleNamespace
 from typing import Any
 
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback, LightningDataModule, Trainer
 from lightning.pytorch.core.optimizer import _MockOptimizer
+from lightning.pytorch.loops import fit_loop
+from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
+from reshuffle import Error
 from reshuffle.torch import EpochLoader, ValidationLoader
+from reshuffle.torch._lead import Lead
 from reshuffle.torch._loader import calls_on, modules_at_work
-from reshuffle.torch._readers import Position
+from reshuffle.torch._readers import Position, Readers
 from reshuffle.torch._steps import UpdatesByHand, count_steps, step_watch
 
 __all__ = ["DataModule"]
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
+# What Lightning has for an iterator until the epoch is named. It would begin again one that ended.
+NOTHING_YET = repeat(None)
 
 
 class _SplitHook:
@@ -68,6 +76,9 @@ class DataModule(LightningDataModule):
         last = _last_loader(self.trainer)
         # No hook comes before every callback's `on_train_start`.
         loop.on_run_start = loader._start_run  # type: ignore[method-assign]
+        # The last call before Lightning makes its first iterator, and the one in which it makes the others.
+        loop._load_combined_loader_states = loader._put_off_first_iterator  # type: ignore[method-assign]
+        loop.epoch_loop.on_run_start = loader._start_pass  # type: ignore[method-assign]
         # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
         if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
@@ -137,6 +148,52 @@ def _last_loader(trainer: Trainer) -> "_TrainerLoader | None":
     """That of its latest fit."""
     loader = getattr(trainer.fit_loop.on_run_start, "__self__", None)
     return loader if isinstance(loader, _TrainerLoader) else None
+
+
+def _check_iterable(loader: object, source: Any, *arguments: Any) -> None:
+    """Lightning's own check makes an iterator and drops it, whose thread would read beside training's."""
+    if not (isinstance(source.instance, DataModule) and isinstance(loader, Iterable)):
+        data_connector._check_dataloader_iterable(loader, source, *arguments)
+
+
+fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
+
+
+@dataclass
+class _StandIn:
+    """Takes a loader's place for one `iter`, and reads nothing of it."""
+
+    loader: Any
+    loaders: list[Any]
+    index: int
+
+    def __iter__(self) -> Iterator[None]:
+        self.loaders[self.index] = self.loader
+        return NOTHING_YET
+
+
+@dataclass
+class _HandingOver(Iterator[Any]):
+    """Tells of each batch that Lightning's fetcher gets."""
+
+    batches: CombinedLoader
+    readers: Readers
+
+    def __next__(self) -> Any:
+        try:
+            fetched = next(self.batches)
+        except StopIteration:
+            self.readers.end_wrapper()
+            raise
+        self.tell_of(fetched[0])
+        return fetched
+
+    def tell_of(self, batch: Any) -> None:
+        """Several loaders' batches come in a list or a dict."""
+        if type(self.batches.iterables) in (dict, list, tuple):
+            self.readers.hand_over(list(batch.values() if isinstance(batch, dict) else batch))
+        else:
+            self.readers.hand_over([batch])
 
 
 def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:
@@ -273,6 +330,12 @@ class _TrainerLoader(EpochLoader):
                 self._move_past()
 
     def state_dict(self) -> dict[str, Any]:
+        if self.dataset._checks and self._readers.is_lead_unknown() and not self._is_at_last_batch():
+            raise Error(
+                "a thread fetches this loader's batches ahead and hands over other objects, so a checkpoint "
+                "in mid-epoch cannot know which have been trained on. To fix it, give the wrapper the "
+                "loader's __len__ if it yields one batch for each, or leave reading ahead to num_workers"
+            )
         epoch = self._epochs_done() if self._leaves_gradients() else 0
         return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
 
@@ -303,6 +366,9 @@ class _TrainerLoader(EpochLoader):
         )
         return ("lightning.pytorch.loops.fit_loop", "advance") in calls and not is_in_a_hook
 
+    def _is_at_last_batch(self) -> bool:
+        return self.trainer.fit_loop.epoch_loop._num_ready_batches_reached()
+
     def _epochs_done(self) -> int:
         return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
 
@@ -329,9 +395,44 @@ class _TrainerLoader(EpochLoader):
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
-        if loop._combined_loader and self in loop._combined_loader.flattened:
+        if loop._combined_loader is not None and self in loop._combined_loader.flattened:
             self._wait_for(self._epochs_done())
         type(loop).on_run_start(loop)
+
+    def _may_be_read_ahead(self) -> bool:
+        """By a wrapper, or by Lightning itself if another loader has no length."""
+        loop: Any = self.trainer.fit_loop
+        loaders = loop._combined_loader.flattened
+        return all(it is not self for it in loaders) or any(sized_len(it) is None for it in loaders)
+
+    def _put_off_first_iterator(self) -> None:
+        """Lightning makes it before it names the epoch, which would begin the pass again."""
+        loop: Any = self.trainer.fit_loop
+        type(loop)._load_combined_loader_states(loop)
+        if self._may_be_read_ahead():
+            loaders = loop._combined_loader.flattened
+            loaders[:] = [_StandIn(it, loaders, index) for index, it in enumerate(loaders)]
+
+    def _start_pass(self, data_fetcher: Any) -> None:
+        loop, fetcher, combined = self.trainer.fit_loop.epoch_loop, data_fetcher, data_fetcher.combined_loader
+        if not self._may_be_read_ahead():
+            type(loop).on_run_start(loop, fetcher)
+            return
+        lengths = list(map(sized_len, combined.flattened))
+        is_early = fetcher.length is None and hasattr(fetcher, "batches")
+        self._readers.expect_wrapper(
+            Lead(is_one_for_one=len(self) in lengths, has_length=None not in lengths, is_early=is_early)
+        )
+        type(loop).on_run_start(loop, fetcher)
+        if combined._iterator.iterators[0] is NOTHING_YET:
+            if fetcher.done:  # a resume has left nothing of this epoch
+                fetcher.batches = []
+                return
+            iter(fetcher)
+            fetcher.fetched += loop.batch_progress.current.ready
+        fetcher.iterator = _HandingOver(combined, self._readers)
+        for fetched in getattr(fetcher, "batches", ()):
+            fetcher.iterator.tell_of(fetched[0])
 
     def _wait_for(self, epoch: int) -> int:
         """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""

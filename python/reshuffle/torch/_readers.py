@@ -11,6 +11,7 @@ from typing import Any
 import torch
 
 from reshuffle.torch._extent import Extent
+from reshuffle.torch._lead import Lead
 from reshuffle.torch._loader import Consumer, current_consumer, current_place
 from reshuffle.torch._pace import Pace
 from reshuffle.torch._passes import IDLE_PASSES, PEEK_BATCHES, is_repeat
@@ -188,6 +189,40 @@ class Readers:
         self._trainer: Reader | None = None
         self._last_stepped_on: Reader | None = None
         self._has_read_on = False  # further than a peek or a warm-up does, since `clear`
+        # What a wrapper holds back from a framework's own loop, and the iterator that it reads.
+        self._lead: Lead | None = None
+        self._wrapped: Reader | None = None
+
+    def expect_wrapper(self, lead: Lead) -> None:
+        """A framework's loop is about to begin a pass, and will call `hand_over` with each batch of it."""
+        with WORK_LOCK:
+            self._look()
+            self._lead, self._wrapped = lead, None
+
+    def hand_over(self, batches: list[object]) -> None:
+        with WORK_LOCK:
+            self._look()
+            if self._lead:
+                self._lead.hand_over(batches)
+
+    def is_lead_unknown(self) -> bool:
+        """Whether the last step was in mid-pass, behind a thread whose batches cannot be followed."""
+        self._look()
+        if not (self._lead and (reader := self._wrapped) and reader is self._trainer):
+            return False
+        return self._lead.is_unknown
+
+    def end_wrapper(self) -> None:
+        """Batches that it has passed over wait for no step, unless one that it has handed over does."""
+        with WORK_LOCK:
+            self._look()
+            if not (self._lead and (reader := self._wrapped)):
+                return
+            held = self._lead.held
+            self._lead.end(has_run_out=reader.has_run_out)
+            has_stepped = reader is self._trainer and reader.pace.used == reader.pace.taken - held
+            if has_stepped and reader.has_run_out and not self._lead.is_early:
+                reader.trained, reader.pace.used = reader.taken, reader.pace.taken
 
     def see_work(self, losses: Iterable[Any] | None) -> None:
         for reader in self._readers:
@@ -234,6 +269,7 @@ class Readers:
         if self._readers and _goes_on(last := self._readers[0], reader):
             reader.pace, reader.before, reader.offset = last.pace, last, last.pace.taken
             last.in_use()[0].before = None
+        self._note_if_wrapped(reader)
         # Of an earlier pass, keep only what a step or a checkpoint may yet be about.
         kept = (it for it in self._readers if it.over is over or it is self._guess_trainer())
         self._readers = [it for it in kept if not (it.over is over and self._is_peek_at_all(it))]
@@ -258,6 +294,8 @@ class Readers:
             reader.pace.taken += 1
             if not self._count_own_steps:
                 reader.pace.held.add(batch)
+            elif self._lead and reader is self._wrapped:
+                self._lead.add(batch)
             if reader.taken == PEEK_BATCHES and torch.is_grad_enabled():
                 reader.place = current_place()
             reader.has_read_since_step, reader.thread = True, threading.current_thread()
@@ -364,6 +402,16 @@ class Readers:
             return True
         read = sum(it.taken for it in earlier)
         return reader.taken >= PEEK_BATCHES and is_repeat(len(earlier), read, len(reader.over.turns))
+
+    def _note_if_wrapped(self, reader: Reader) -> None:
+        """The wrapper's is the last that is opened before it hands over a batch, or goes on from that one."""
+        with WORK_LOCK:
+            last = self._wrapped
+            if last and last.has_run_out and last.over is not reader.over:
+                self._wrapped = reader
+            elif self._lead and not self._lead.has_handed_over:
+                self._lead.restart()
+                self._wrapped = reader
 
     def _of(self, over: Pass) -> list[Reader]:
         self._look()
@@ -480,7 +528,8 @@ class Readers:
             seen.append(it.pace)
             self._has_backward |= passes > 0
             if self._count_own_steps:
-                it.pace.used = it.pace.taken
+                is_wrapped = self._wrapped is not None and it.pace is self._wrapped.pace
+                it.pace.used = max(it.pace.taken - (self._lead.held if self._lead and is_wrapped else 0), 0)
             elif passes or is_bare or not (self._has_backward and it.pace.has_new_batches):
                 is_at_end = it.taken == len(it.over.turns)
                 it.pace.add_work(
@@ -490,6 +539,8 @@ class Readers:
     def _add_step(self) -> None:
         read = (it for it in self._readers if it.has_read_since_step or self._has_gone_on(it))
         candidates = [it for it in read if it.is_open or it.is_long]
+        if self._wrapped and self._is_known_to_be_trained_on(self._wrapped):
+            candidates = [self._wrapped]
         # A step on none of these batches says nothing of the loop that reads them.
         self._sees_steps = self._work.steps is not None and (self._sees_steps or bool(candidates))
         if candidates:
@@ -503,6 +554,11 @@ class Readers:
             self._first_step.note_weights()
         for it in self._readers:
             it.has_read_since_step = False
+
+    def _is_known_to_be_trained_on(self, wrapped: Reader) -> bool:
+        """Otherwise a peek through the same wrapper might be taken for it, since that reads on as well."""
+        has_more = wrapped.is_open or (wrapped.has_run_out and wrapped.trained < wrapped.taken)
+        return has_more and wrapped in self._readers and bool(self._lead and self._lead.has_handed_over)
 
     def _has_gone_on(self, reader: Reader) -> bool:
         """Whether the loop has worked on more of its batches since the last step, as on a wrapper's last."""
