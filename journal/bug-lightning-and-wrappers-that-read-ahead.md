@@ -32,8 +32,23 @@ A wrapper that passes over a pass's first batch and copies the others now has on
 
 **Tests.** `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made` and the next three in `test_epoch_loader.py`.
 
+## Wrappers that hide the sampler, or merge batches
+
+Found by the author of those fixes, in a sweep of wrappers. 0.1.0 ran both rightly, if there was no resume.
+
+**How they showed.** Behind a wrapper with no `sampler`, as most have none, the second epoch raised `EpochRepeated`. Behind one that had it and merged batches in pairs, half of each epoch was missed, and nothing raised.
+
+**Causes.** Lightning names an epoch only to a sampler. And its count of the wrapper's batches was taken for `limit_train_batches`, which ends our pass.
+
+**Fixes.** If nobody has named the epoch as its loop starts, and the loader has been through the one before, it goes on by itself. A program that names epochs itself is left alone.
+Behind a wrapper of another length our pass is whole. A resume scales Lightning's count if that was below ours, and keeps ours if the wrapper only stops early.
+
+**Cost.** None.
+
+**Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next three.
+
 ## Still open
 
 - A wrapper takes two batches and yields a new object, and then one for each. It may hold the second, and then a resume must begin with that. Or it has dropped the first, and then a resume must not. The calls are the same, and we err towards a repeat. On a thread the same goes for any batch that is dropped.
-- A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before.
+- A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before, and so does a batch of which a wrapper has yielded only a part.
 - A wrapper that reads before its `__iter__`, as in its constructor, has taken batches before `Lead` follows any. To take its pass over would work on the loop's thread. On another, each rank's timing would decide whether a batch is recognized, and so whether the checkpoint raises. It has not been tried. Such a wrapper serves one epoch only.

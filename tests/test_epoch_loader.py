@@ -840,11 +840,14 @@ def in_pairs(loader):
         yield {"x": torch.cat([it["x"] for it in pair])}
 
 
-def wrapped(data, read, length=len):
+def wrapped(data, read, length=len, has_sampler=True):
     """Puts a data module's loader behind a wrapper whose `__iter__` is `read(loader)`."""
 
     class Reading(Wrapper):
         __len__ = length and (lambda self: length(self.loader))
+
+        def __init__(self, loader):
+            self.loader, self.sampler = loader, loader.sampler if has_sampler else None
 
         def __iter__(self):
             return read(self.loader)
@@ -912,6 +915,47 @@ def test_lightnings_checkpoint_counts_what_a_wrapper_has_merged_or_passed_over(s
     assert stop_and_resume(3, in_pairs, None) == order
     assert stop_and_resume(3, lambda it: fetch_ahead(without(0)(it), 2)) == order[8:]
     assert stop_and_resume(3, lambda it: copies(without(8)(it))) == order[:8] + order[16:]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler(stop_and_resume, order, length):
+    for steps in (3, 13, 15):
+        assert stop_and_resume(steps, lambda it: fetch_ahead(it, 2), length, False) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_with_no_sampler_may_name_the_epochs_itself(lightning_parts, order):
+    def endless(loader):
+        for epoch in range(EPOCHS):
+            loader.set_epoch(epoch)
+            yield from loader
+
+    def read(loader):
+        return streams.setdefault(loader, endless(loader))
+
+    make_trainer, make_module, make_data = lightning_parts
+    for batches in (2, 13):
+        module, streams = make_module(), {}
+        data = wrapped(make_data(), read, lambda _, batches=batches: batches, has_sampler=False)
+        make_trainer(max_epochs=26 // batches).fit(module, data)
+        assert module.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("has_sampler", [False, True])
+def test_lightning_trains_on_all_batches_behind_a_wrapper_that_merges_them(
+    stop_and_resume, order, has_sampler
+):
+    for steps, accumulation in ((1, 1), (6, 1), (7, 1), (9, 1), (1, 3)):
+        wrapper = in_pairs, lambda _: 7, has_sampler
+        assert stop_and_resume(steps, *wrapper, accumulate_grad_batches=accumulation) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_end_each_epoch_early(stop_and_resume, order):
+    for steps in (3, 7, 9):
+        assert stop_and_resume(steps, lambda it: islice(it, 7), lambda _: 7) == order[:56] + order[101:157]
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -79,6 +79,7 @@ class DataModule(LightningDataModule):
         # The last call before Lightning makes its first iterator, and the one in which it makes the others.
         loop._load_combined_loader_states = loader._put_off_first_iterator  # type: ignore[method-assign]
         loop.epoch_loop.on_run_start = loader._start_pass  # type: ignore[method-assign]
+        loop.epoch_loop.run = loader._run_pass  # type: ignore[method-assign]
         # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
         if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
@@ -311,6 +312,7 @@ class _TrainerLoader(EpochLoader):
         self.counts_the_same_batches = False
         """Whether the run that it goes on from had epochs of the same length."""
         self._thread, self._by_hand = threading.get_ident(), UpdatesByHand()
+        self._is_named = False  # the epoch of the Trainer's next pass
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
@@ -391,7 +393,17 @@ class _TrainerLoader(EpochLoader):
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
-        return int(most) if most < len(self) else None
+        return int(most) if most < len(self) and not self._is_regrouped() else None
+
+    def _lengths(self) -> list[int | None]:
+        """Of the Trainer's loaders, one of which is this one or its wrapper."""
+        combined = self.trainer.fit_loop._combined_loader
+        return [len(self)] if combined is None else list(map(sized_len, combined.flattened))
+
+    def _is_regrouped(self) -> bool:
+        """Whether a wrapper has another length, so that the Trainer may count other batches than ours."""
+        lengths = self._lengths()
+        return len(self) not in lengths and None not in lengths
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
@@ -413,12 +425,31 @@ class _TrainerLoader(EpochLoader):
             loaders = loop._combined_loader.flattened
             loaders[:] = [_StandIn(it, loaders, index) for index, it in enumerate(loaders)]
 
+    def _run_pass(self, data_fetcher: Any) -> None:
+        """A wrapper may hide the `sampler` through which Lightning names each epoch."""
+        if not self._is_named and self._keeps_step_with(epoch := self._epochs_done()):
+            self._start_epoch(epoch)
+        loop, self._is_named = self.trainer.fit_loop.epoch_loop, False
+        type(loop).run(loop, data_fetcher)
+
+    def _keeps_step_with(self, epoch: int) -> bool:
+        """Not if the program names epochs itself, or its wrapper reads on from one into the next."""
+        loop: Any = self.trainer.fit_loop
+        if getattr(loop._data_source.instance, "_epochs", None) is not self:
+            return False  # a later fit on other data
+        at = self._position()
+        if at.epoch == epoch:
+            may_be_reading = any(isinstance(it, Iterator) for it in loop._combined_loader.flattened)
+            return (loop.epoch_loop.restarting or epoch == 0) and not may_be_reading
+        is_through = at.is_over or len(self) in self._lengths() or self._loop_epoch == epoch
+        return is_through and epoch - 1 in (at.epoch, self._start.epoch)
+
     def _start_pass(self, data_fetcher: Any) -> None:
         loop, fetcher, combined = self.trainer.fit_loop.epoch_loop, data_fetcher, data_fetcher.combined_loader
         if not self._may_be_read_ahead():
             type(loop).on_run_start(loop, fetcher)
             return
-        lengths = list(map(sized_len, combined.flattened))
+        lengths = self._lengths()
         is_early = fetcher.length is None and hasattr(fetcher, "batches")
         self._readers.expect_wrapper(
             Lead(is_one_for_one=len(self) in lengths, has_length=None not in lengths, is_early=is_early)
@@ -450,7 +481,7 @@ class _TrainerLoader(EpochLoader):
         if waiting:
             self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
-        self.has_trained, self._thread = True, threading.get_ident()
+        self.has_trained, self._is_named, self._thread = True, True, threading.get_ident()
         if not self.trainer.lightning_module.automatic_optimization and self._has_optimizer():
             self._by_hand.watch(has_stepped=self.trainer.global_step > 0)
         if waiting:
@@ -459,16 +490,23 @@ class _TrainerLoader(EpochLoader):
             loop.epoch_loop.restarting = True
             loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
             loop.epoch_loop._should_check_val_fx = partial(_is_validation_due, loop.epoch_loop)  # type: ignore[method-assign]
+        # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
+        # may have had other machines, and has those that reached no step. So set it to where the rest fits.
+        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
+        counted = progress.state_dict()["current"]["processed"]
+        if loop.epoch_loop.restarting and self._is_regrouped():
+            length = min(it or 0 for it in self._lengths())
+            if counted < done:  # it merges batches, and does not only stop early
+                done = done * length // len(self)
+            if done >= self.trainer.num_training_batches and length < len(self):
+                rest = 0
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:
             return
-        # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
-        # may have had other machines, and has those that reached no step. So set it to where the rest fits.
-        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
         # It may validate by its total, in which a batch that is read again must count once.
         if self.counts_the_same_batches and rest:
-            progress.total.increment_by(done - progress.state_dict()["current"]["processed"])
+            progress.total.increment_by(done - counted)
         progress.current.reset()
         progress.current.increment_by(done)
         # Lightning adds the batch in whose last hook the checkpoint was saved.
