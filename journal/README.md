@@ -136,6 +136,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)
 - [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
+- [An epoch never ended under `drop_last`](bug-drop-last-never-ended-an-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)

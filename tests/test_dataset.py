@@ -209,6 +209,25 @@ def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, aft
     assert len(dataset) == 101 * after_the_end
 
 
+@pytest.mark.parametrize("options", [{}, {"num_workers": 2, "persistent_workers": True}], ids=str)
+def test_an_epoch_is_over_after_its_last_full_batch_under_drop_last(up, options):
+    dataset = dataset_on(up(1), tail="drop")
+    loader = DataLoader(dataset, BATCH, drop_last=True, **options)
+    dataset.set_epoch(0)
+    dataset.load_state_dict(dataset.state_dict(consumed=10))
+    for epoch, batches in enumerate((11, 12)):
+        dataset.set_epoch(epoch)
+        states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
+        assert [it["resume_at"] for it in states] == [epoch] * (batches - 1) + [epoch + 1]
+        assert dataset.state_dict(batches * BATCH) == states[-1]
+        assert dataset.state_dict((batches - 1) * BATCH) == states[-2]
+
+    dataset.set_epoch(2)
+    next(iter(loader))
+    assert len(list(DataLoader(dataset, BATCH))) == 13
+    assert dataset.state_dict(12 * BATCH)["resume_at"] == 2
+
+
 def test_a_state_from_another_job_is_refused(up):
     first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
     first.set_epoch(0)

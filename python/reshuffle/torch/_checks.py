@@ -24,6 +24,7 @@ from reshuffle.torch._loader import (
     current_iterator,
     current_loader,
     current_place,
+    dataset_and_full_batch,
     parts_of,
     watch,
 )
@@ -93,6 +94,8 @@ class Turn:
     """How many passes in a row have gone beyond a peek at one place in the program, with no work between."""
     latest_pass: object = None
     """That place, and the counts of steps and of backward passes."""
+    in_full_batches: int = 0
+    """How many samples a pass under `drop_last` has, once one has come to its last batch."""
 
 
 class Watched(NamedTuple):
@@ -101,6 +104,8 @@ class Watched(NamedTuple):
     framework: Framework
     batch_size: Shared[Count]
     """0 until it has read the dataset. It may only hold it."""
+    full_batch: int
+    """Its batch size, if it reads the dataset itself and drops a short last batch. Otherwise 0."""
 
 
 class ReadChecks:
@@ -139,7 +144,9 @@ class ReadChecks:
         if iterator is None or get_worker_info() or iterator in self._watched:
             return
         if (framework := current_framework()) != EPOCH_LOADER:
-            watched = self._watched[iterator] = Watched(framework, Shared(Count(0, 0)))
+            dataset, full_batch = dataset_and_full_batch(iterator)
+            is_ours = getattr(dataset, "__dict__", {}).get("_checks") is self
+            watched = self._watched[iterator] = Watched(framework, Shared(Count(0, 0)), full_batch * is_ours)
             watch(iterator, partial(self._check_batch, watched), partial(self._check_end, watched))
 
     def check_finished_epoch(self) -> Suspicion | None:
@@ -210,6 +217,10 @@ class ReadChecks:
         """Whether there has been more than a peek. In a short epoch only an optimizer's step can tell."""
         return (self._samples_read if has_stepped else self._is_past_peeking).get().at(generation) > 0
 
+    def is_all_but_a_dropped_batch(self, consumed: int, length: int) -> bool:
+        turn = self._current_turn()
+        return turn is not None and turn.length == length and 0 < turn.in_full_batches <= consumed
+
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""
         batch_size = self._shuffled_batch_size.get().at(generation)
@@ -275,11 +286,17 @@ class ReadChecks:
         """A loader's process may have begun another, by loading a state."""
         (generation,) = self._generation.get()
         if self._turn and self._turn.generation != generation:
-            self._turn = replace(self._turn, generation=generation, is_read_through=False, idle_passes=0)
+            anew: dict[str, Any] = {"is_read_through": False, "idle_passes": 0, "in_full_batches": 0}
+            self._turn = replace(self._turn, generation=generation, **anew)
         return self._turn
+
+    def _note_if_last(self, watched: Watched, batches: int) -> None:
+        if (size := watched.full_batch) and (turn := self._current_turn()) and batches == turn.length // size:
+            turn.in_full_batches = batches * size
 
     def _check_batch(self, watched: Watched, batches: int) -> None:
         """Raises on a repeat that shows only in the trainer's process, once a pass is more than a peek."""
+        self._note_if_last(watched, batches + 1)
         turn = self._current_turn() if batches == PEEK_BATCHES + 1 else None
         if not (turn and watched.batch_size.get().at(turn.generation)):
             return
@@ -292,6 +309,7 @@ class ReadChecks:
 
     def _check_end(self, watched: Watched, batches: int) -> None:
         """Raises if a pass has run out with one rank's share. A job's last epoch has no later chance."""
+        self._note_if_last(watched, batches)
         turn = self._current_turn()
         if not (turn and (batch_size := watched.batch_size.get().at(turn.generation))):
             return

@@ -131,6 +131,13 @@ def watch(iterator: Any, on_batch: Callable[[int], None], on_end: Callable[[int]
     iterator._next_data = next_data
 
 
+def dataset_and_full_batch(iterator: Any) -> tuple[Any, int]:
+    """A loader's own dataset, and its batch size if it drops a short last batch, or else 0."""
+    batches = iterator._index_sampler
+    drops_last = isinstance(batches, BatchSampler) and batches.drop_last
+    return iterator._dataset, batches.batch_size if drops_last else 0
+
+
 def is_error_of_one_batch(error: Exception) -> bool:
     """Whether it was raised in making a batch, here or in a loader's process. The loader then moves on."""
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
