@@ -155,6 +155,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
+- [The Trainer's evaluation replaced labels, and kept an old collator](bug-the-trainer-replaced-labels.md)
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)

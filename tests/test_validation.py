@@ -207,6 +207,47 @@ def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tm
     assert [sorted(it) for it in seen.values()] == [sorted(split), *[["other"]] * others]
 
 
+@pytest.fixture
+def predict(up, corpus, tmp_path):
+    """Gives what one Trainer predicts for 10 samples with a `collate_fn`. Their labels are their numbers."""
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Model(torch.nn.Linear):
+        def forward(self, tokens, labels, names=None):
+            return {"loss": labels.float().mean(), "logits": labels * 2}
+
+    write_split(tmp_path / "corpus", 10)
+    socket = up(1, "--validation", "val").socket("w0")
+    split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
+    trainer = Trainer(Model(1, 1), TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=4))
+
+    def with_collator(collate):
+        trainer.data_collator = collate
+        return trainer.predict(split)
+
+    return with_collator
+
+
+def as_a_bag(numbers):
+    return {"tokens": torch.zeros(sum(numbers) + 5), "labels": torch.tensor(numbers)}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("first", [{}, {"names": ["text"]}], ids=str)
+def test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field(predict, first):
+    predicted = predict(lambda numbers: first | as_a_bag(numbers))
+    assert sorted(predicted.label_ids) == sorted(predicted.predictions // 2) == list(range(10))
+    assert predicted.metrics["test_loss"] == pytest.approx(4.5)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainer_takes_a_new_collator_for_the_same_split(predict):
+    predict(as_a_bag)
+    assert min(predict(lambda numbers: as_a_bag([it + 100 for it in numbers])).label_ids) == 100
+
+
 def make_datasets_and_then_the_group(rank, rendezvous, socket):
     training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)

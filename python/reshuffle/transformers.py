@@ -12,11 +12,12 @@ from typing import Any, NamedTuple, cast
 import torch
 import transformers
 from accelerate import Accelerator
-from accelerate.utils import extract_model_from_parallel, find_batch_size
+from accelerate.utils import extract_model_from_parallel
 from torch.utils.data import DataLoader
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
+from transformers.trainer_pt_utils import find_batch_size
 
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
@@ -130,9 +131,9 @@ class Trainer(transformers.Trainer):
     _start = _Start(0, 0)
     _training_loader: EpochLoader | None = None
     _losses: _Losses | None = None
-    _batch_samples = 0
+    _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
     _loss_shifts_labels = False
-    _validation_loader: tuple[ValidationDataset[Any], ValidationLoader] | None = None
+    _validation_loader: tuple[object, ValidationLoader] | None = None
 
     def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
         checkpoint = resume_from_checkpoint
@@ -189,12 +190,13 @@ class Trainer(transformers.Trainer):
         """Keeps the validation split's loader, and so any persistent processes, for the next evaluation."""
         if not isinstance(dataset, ValidationDataset):
             return super()._get_dataloader(dataset, description, batch_size, *args, **options)
-        if self._validation_loader is None or self._validation_loader[0] is not dataset:
+        made_of = id(dataset), id(self.data_collator), batch_size  # the loader keeps both alive
+        if self._validation_loader is None or self._validation_loader[0] != made_of:
             stock = super()._get_dataloader(cast(Any, range(batch_size)), description, batch_size)
             loader = DataLoader(
                 dataset, batch_size, **{name: getattr(stock, name) for name in LOADER_OPTIONS}
             )
-            self._validation_loader = dataset, prepare_validation(self.accelerator, loader)
+            self._validation_loader = made_of, prepare_validation(self.accelerator, loader)
         return self._validation_loader[1]
 
     def evaluation_loop(self, dataloader: Any, *args: Any, **options: Any) -> Any:
@@ -214,12 +216,15 @@ class Trainer(transformers.Trainer):
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
         if self._losses is None:
             return super().prediction_step(model, inputs, *args, **options)
-        self._batch_samples = find_batch_size(inputs)
+        # The first tensor may have no row for each sample, as with a bag of tokens or a graph's nodes.
+        targets = [inputs[it] for it in self.label_names if it in inputs]
+        samples = find_batch_size(targets) or find_batch_size(inputs) or self.args.eval_batch_size
         with self._own_means():
             labels = self._get_num_items_in_batch([inputs], self.args.device)
             outputs = super().prediction_step(model, inputs, *args, **options)
         if outputs[0] is not None:
-            self._losses.add(outputs[0], self._batch_samples if labels is None else labels)
+            self._losses.add(outputs[0], samples if labels is None else labels)
+            self._samples_of_loss = samples
         return outputs
 
     @contextmanager
@@ -240,9 +245,12 @@ class Trainer(transformers.Trainer):
         return count if self._losses is None or count is None else count * self.get_tp_size()
 
     def _gather_uneven(self, tensors: Any) -> Any:
-        """Repeats a batch's loss for each of its samples. The stock loop takes the batch for full."""
-        full, samples = self.args.eval_batch_size, self._batch_samples
-        if isinstance(tensors, torch.Tensor) and tensors.shape == (full,) and samples != full:
+        """Repeats a batch's loss for each of its samples. The stock loop takes the batch for full.
+
+        It gathers the loss first.
+        """
+        full, samples, self._samples_of_loss = self.args.eval_batch_size, self._samples_of_loss, None
+        if isinstance(tensors, torch.Tensor) and tensors.shape == (full,) and samples not in (None, full):
             tensors = tensors[:1].repeat(samples)
         return gather_uneven(self.accelerator, tensors)
 

@@ -1,0 +1,14 @@
+# The Trainer's evaluation replaced labels, and kept an old collator
+
+Found by a tester of the clients. Cases: `hf_eval_replaces_labels` and `hf_eval_keeps_an_old_collator`.
+
+**How it showed.** A batch's first tensor had no row for each sample, as with a bag of tokens or a graph's nodes. On a validation split, a full batch's labels then all became its first, so metrics and the loss were wrong. If the first field was a list of strings, the evaluation raised. 0.1.0 had both.
+And after an evaluation, `predict` on the same split passed over a new `data_collator`.
+
+**Cause.** The stock loop repeats a batch's loss as if the batch were full. We mended that in any tensor of a full batch's shape, and took the number of samples from the first tensor. The split's loader was kept for as long as the dataset was the same.
+
+**Fix.** Only the loss is mended, which is gathered first. Samples are counted by the labels, if there are any. The loader is made anew for another collator or batch size.
+
+**Cost.** None.
+
+**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next in `test_validation.py`.
