@@ -361,6 +361,16 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
 
 
+def test_a_pickled_loader_stays_in_a_finished_epoch_that_the_loop_has_named(up):
+    dataset = Dataset(up(1).socket("w0"), tail="pad")
+    loader = EpochLoader(DataLoader(dataset, 8))
+    list(loader)
+    loader.load_state_dict(loader.state_dict())
+    dataset.set_epoch(0)
+    for it in (pickle.loads(pickle.dumps(loader)), loader):
+        assert (it.next_epoch, len(list(it)), it.next_epoch, len(list(it))) == (0, 0, 1, 13)
+
+
 class OwnsItsTransform:
     def __init__(self, socket):
         dataset = Dataset(socket, tail="pad", transform=self.decode)

@@ -229,6 +229,8 @@ class EpochLoader:
         self.__dict__.update(fields)
         if (state := self.__dict__.pop("_to_load", None)) and state != self._edge(self._start.epoch):
             self._load(*state.split_loop_epoch())
+            if fields["_start"].is_over:  # the loop has named that epoch, and has its empty pass to come
+                self._start = fields["_start"]
 
     def _state(self) -> Position:
         if (epoch := self._readers.epoch_in_use()) is None:
