@@ -47,8 +47,13 @@ Behind a wrapper of another length our pass is whole. A resume scales Lightning'
 
 **Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next three.
 
+## The Hugging Face Trainer
+
+Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead had the second bug. Now `get_batch_samples` tells a `Lead` of such a loader's batches. Test: `test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead`.
+
 ## Still open
 
 - A wrapper takes two batches and yields a new object, and then one for each. It may hold the second, and then a resume must begin with that. Or it has dropped the first, and then a resume must not. The calls are the same, and we err towards a repeat. On a thread the same goes for any batch that is dropped.
 - A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before, and so does a batch of which a wrapper has yielded only a part.
 - A wrapper that reads before its `__iter__`, as in its constructor, has taken batches before `Lead` follows any. To take its pass over would work on the loop's thread. On another, each rank's timing would decide whether a batch is recognized, and so whether the checkpoint raises. It has not been tried. Such a wrapper serves one epoch only.
+- A step that takes two batches from its `dataloader_iter`, or from the Trainer's iterator, may train on both, as for a GAN's two halves, or keep the second. Both count. To judge it as in a plain loop, by its variables and its graph, has not been tried.

@@ -995,6 +995,61 @@ def test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made(lightnin
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+
+    class Fetching(make_module):
+        held = None
+
+        def training_step(self, dataloader_iter):
+            batch, self.held = self.held or next(dataloader_iter), next(dataloader_iter)
+            return self.model(**batch[0])
+
+    trainer, module, resumed = make_trainer(max_steps=3), Fetching(), make_module()
+    trainer.fit(module, make_data())
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_a_subclass", [False, True])
+def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(
+    open_dataset, order, tmp_path, is_a_subclass
+):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Subclass(EpochLoader):
+        def __iter__(self):
+            return copies(fetch_ahead(super().__iter__(), 2))
+
+    class Around(Wrapper):
+        def __getattr__(self, name):
+            return getattr(self.loader, name)
+
+        def __iter__(self):
+            return fetch_ahead(self.loader, 2)
+
+    class Fetching(Trainer):
+        def get_train_dataloader(self):
+            loader = DataLoader(self.train_dataset, 8)
+            return Subclass(loader) if is_a_subclass else Around(EpochLoader(loader))
+
+    def train(checkpoint=None):
+        options = {"num_train_epochs": EPOCHS, "save_steps": 2, "gradient_accumulation_steps": 3}
+        arguments = TrainingArguments(tmp_path, use_cpu=True, **options)
+        trainer = Fetching(Model(), arguments, train_dataset=open_dataset())
+        trainer.train(checkpoint)
+        return trainer.model.trained_on
+
+    assert train() == order
+    for steps, samples in ((6, 125), (4, 96), (2, 48)):
+        assert train(str(tmp_path / f"checkpoint-{steps}")) == order[samples:]
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
     from transformers import TrainingArguments
 
