@@ -112,7 +112,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Bugs
 
-One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+One entry for each bug: who found it, how it showed, what caused it, how it was fixed, and which test shows it. Later finds in the same place follow in the same entry.
+*The review of 0.1.0* was a search for that version's bugs on real processes, before any was fixed.
 A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bug. Tests have replaced those, and the history of `tests/bugs/` has them.
 
 - [Open bugs](open-bugs.md): the cause of each known issue

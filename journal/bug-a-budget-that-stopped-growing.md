@@ -1,6 +1,6 @@
 # A budget that stopped growing
 
-Case: `simulation/validation_hangs_after_a_restart` (seed 1257130381 of the simulation).
+Found in the review of 0.1.0. Case: `simulation/validation_hangs_after_a_restart` (seed 1257130381 of the simulation).
 
 **How it showed.** With no spare, a worker that was restarted before any epoch had been asked for never completed its validation part.
 

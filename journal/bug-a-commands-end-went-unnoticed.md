@@ -1,5 +1,7 @@
 # A command's end went unnoticed
 
+Who found it was not recorded.
+
 **How it showed.** One machine's keeper, or a `run` that was not the head, was stopped by SIGSTOP, and nothing else was. Its command ended, and the other machines' trainers waited for ever.
 
 **Cause.** Only the keeper sees the command end, and only `run` tells the head. The worker still ran, so to the master this was a slow trainer.

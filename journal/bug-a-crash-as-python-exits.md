@@ -1,6 +1,6 @@
 # A crash as Python exits
 
-Case: `disk/exit_while_a_thread_waits`.
+Found in the review of 0.1.0. Case: `disk/exit_while_a_thread_waits`.
 
 **How it showed.** A script that ended while a daemon thread waited for its worker could die of SIGSEGV, so a finished run counted as failed.
 

@@ -1,6 +1,6 @@
 # A failing disk over its budget
 
-Case: `disk/failing_disk_stays_over_budget`.
+Found in the review of 0.1.0. Case: `disk/failing_disk_stays_over_budget`.
 
 **How it showed.** A worker that was restarted with a lower `--disk`, on a disk that failed writes, kept all its old room although it had dropped the samples.
 

@@ -1,6 +1,6 @@
 # A folder whose name is not UTF-8
 
-Case: `disk/folder_name_not_utf8`.
+Found in the review of 0.1.0. Case: `disk/folder_name_not_utf8`.
 
 **How it showed.** A worker with such a `--dir` panicked as it handed over its first slice.
 

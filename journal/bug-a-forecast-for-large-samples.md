@@ -1,6 +1,6 @@
 # A forecast for large samples
 
-Case: `shuffle/plan_too_low_for_large_samples`.
+Found in the review of 0.1.0. Case: `shuffle/plan_too_low_for_large_samples`.
 
 **How it showed.** Where a disk held a dozen samples of several blocks each, a real job sent 1.1 to 1.55 times what `plan` said.
 

@@ -1,6 +1,6 @@
 # A forecast that stopped early
 
-Cases: `shuffle/plan_stops_too_early`.
+Found in the review of 0.1.0. Cases: `shuffle/plan_stops_too_early`.
 
 **How it showed.** On disks below the layout a real job sent 1.75 times the forecast.
 

@@ -1,6 +1,6 @@
 # A fork during a read
 
-Case: `disk/fork_keeps_deleted_data`.
+Found in the review of 0.1.0. Case: `disk/fork_keeps_deleted_data`.
 
 **How it showed.** A process that was forked while another thread read kept the data file open for as long as it lived. After a wipe, that file's room stayed taken.
 

@@ -1,5 +1,7 @@
 # A full etcd filled the masters' logs
 
+Found by [a search of new ground](searching-new-ground.md).
+
 **How it showed.** While an etcd of three members was over its quota, each master logged eight lines a second, or 100 MB a day.
 
 **Cause.** A master logged why it waited whenever that differed from the last line. Each failure moves on to the next member, and the line names it.

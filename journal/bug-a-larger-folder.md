@@ -1,6 +1,6 @@
 # A worker on a larger folder stayed over its `--disk`
 
-Case: `disk/renamed_worker_over_budget`.
+Found in the review of 0.1.0. Case: `disk/renamed_worker_over_budget`.
 
 **How it showed.** A worker that started on another's larger folder, or with a lower `--disk`, kept the file's length for as long as no master spoke, or had set no goal.
 

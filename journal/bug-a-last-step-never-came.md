@@ -9,12 +9,14 @@ And a loop over `range(len(loader))` that carried gradients into the next epoch 
 
 ## Still open
 
+`test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length` and `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` show it.
+
 The calls are the same, so it was tried to let the source decide, [as for `next_epoch`](bug-a-resume-cost-an-epoch.md). `len` gave the pass's length where it was compared with `enumerate`'s index, or bounded a `range` that called `next`.
 That was undone, since testers made DDP's replicas part with it in three ways, which is worse than to miss a step:
 
 - `ray_replicas_part_by_len`: [some ranks had no source](bug-ranks-without-the-source.md).
 - `ray_stale_copy_of_the_script`: one had an earlier version.
-- `two_lengths_in_one_loop`: a helper chose `no_sync` by the whole length, so the last step had no all-reduce.
+- `two_lengths_in_one_loop`: a function chose `no_sync` by the whole length, so the last step had no all-reduce.
 
 It also marked an epoch's end a second time (`last_batch_action_runs_twice`), and did nothing where no rank had the source (`step_at_len_with_no_source`).
 `test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized` and `test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step` guard against another such attempt.

@@ -1,6 +1,6 @@
 # A lease that could not be revoked
 
-Case: `disk/expired_slice_on_read_only_disk`.
+Found in the review of 0.1.0. Case: `disk/expired_slice_on_read_only_disk`.
 
 **How it showed.** After a worker's file system had turned read-only, the slice of the last epoch could still be read in the next.
 

@@ -1,5 +1,7 @@
 # A master did not outlive its disk's faults
 
+Found in the review of 0.1.0.
+
 **How it showed.** A failed read ended it with exit code 2. After its folder was deleted it failed to save for ever. With etcd, a slow sync cost it the lease at every save.
 
 **Cause.** The loop that tries again took a failed read for bad input, and kept the lock on the deleted folder. The copy beside etcd was synced on the loop that renews the lease.

@@ -1,5 +1,7 @@
 # A file that was replaced while it was indexed gave a mixture
 
+Found by [a search of new ground](searching-new-ground.md).
+
 **How it showed.** A JSONL file of 40 MB was replaced, by a rename, with one of the same size while `reshuffle run` indexed it. The trainer got 732 rows of the old file,
 7,267 of the new, and one that was half of each, all verified. A web server that gives neither an ETag nor a date did the same.
 

@@ -1,5 +1,7 @@
 # Followers stayed with a master whose name had moved
 
+Found in the review of 0.1.0.
+
 **How it showed.** The master's name was pointed at a replacement. Half of the workers stayed connected to the old one, and neither had a quorum.
 
 **Cause.** A node probed every address but its present one.

@@ -1,5 +1,7 @@
 # A port that drops large packets stopped the job
 
+Found in the review of 0.1.0.
+
 **How it showed.** With an MTU of 9000 on every machine and 1500 at one worker's switch port, that worker never got its slice under `relay` or `peers`, and `status` gave no cause.
 
 **The cause.** Such a port tells nobody, so TCP sends the same large packet for ever. Each new link stalled again, at its first block or already in the TLS handshake.

@@ -1,5 +1,7 @@
 # An epoch went to a worker that had just been removed
 
+Found in the review of 0.1.0.
+
 **How it showed.** One of two workers froze during a vote. Removing it gave the old proposal its quorum, and the one trainer left got half of the corpus.
 
 **Cause.** A proposal could not be taken back.

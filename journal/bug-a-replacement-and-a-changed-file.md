@@ -1,5 +1,7 @@
 # A replacement master exited on a changed file
 
+Found in the review of 0.1.0.
+
 **How it showed.** A standby that started while a corpus file differed exited with 2, and the job had no master when the file was back.
 
 **Cause.** A master with no record took itself for the first of a new job, which must refuse a changed corpus.

@@ -1,6 +1,6 @@
 # A request taken back, and a look that passed for one
 
-Cases: `masters/taken_back_while_cut_off`, `masters/taken_back_after_the_vote`, `disk/second_reader_cancels_the_wait`, `trainers/look_at_the_slice_hangs_the_barrier`.
+Found in the review of 0.1.0. Cases: `masters/taken_back_while_cut_off`, `masters/taken_back_after_the_vote`, `disk/second_reader_cancels_the_wait`, `trainers/look_at_the_slice_hangs_the_barrier`.
 
 **How it showed.** A trainer asked for the next epoch, was restarted, and got the current one again. If the master had not heard of that in time, it released the next, and the
 trainer's reads raised `SliceExpired`. And when a notebook opened the current epoch while a trainer waited for the next, the trainer's request was forgotten, and the job hung.

@@ -1,5 +1,7 @@
 # A resume cost an epoch if the last batches had taken no step
 
+Who found it was not recorded.
+
 **How it showed.** A loop stepped on every fourth of 13 batches, saved after each epoch, and counted its epochs itself. After a resume its first pass had one batch, so it
 trained for one epoch too few.
 

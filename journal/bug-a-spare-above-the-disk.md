@@ -1,6 +1,6 @@
 # A spare above the disk
 
-Cases: `shuffle/spare_above_the_disk`, `shuffle/own_spare_is_never_warned_of`, `shuffle/small_disk_shows_late`, `shuffle/kept_spare_above_the_disk`.
+Found in the review of 0.1.0. Cases: `shuffle/spare_above_the_disk`, `shuffle/own_spare_is_never_warned_of`, `shuffle/small_disk_shows_late`, `shuffle/kept_spare_above_the_disk`.
 
 **How it showed.** `--spare 4` on disks with a spare of 2 cost 0.62 of uncoded, where `--spare 2` costs 0.17. With `--own-spare`, or a very large spare, nothing was said.
 

@@ -1,6 +1,8 @@
 # A healthy standby set off an alert
 
-Found by a tester of the operator's tools (`alert_on_a_standby`). With two masters and no etcd, `ReshuffleLacksARole` fired for as long as the job ran.
+Found by a tester of the operator's tools (`alert_on_a_standby`).
+
+**How it showed.** With two masters and no etcd, `ReshuffleLacksARole` fired for as long as the job ran.
 
 **Cause.** Without etcd a standby runs a whole master, and served the job's metrics as it saw them: no live sender, relay or worker.
 

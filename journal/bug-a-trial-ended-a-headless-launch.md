@@ -1,5 +1,7 @@
 # A trial ended a launch that had outlived its head
 
+Who found it was not recorded.
+
 **How it showed.** A launch with `--masters 2` lost its head and trained on. A `reshuffle run` with another seed then started on that machine, and every survivor
 exited with "the head has begun another launch". A trial of the same job ended it too, without `--replace`.
 

@@ -1,6 +1,6 @@
 # A wipe after an install
 
-Case: `disk/wipe_after_the_program_is_replaced`.
+Found in the review of 0.1.0. Case: `disk/wipe_after_the_program_is_replaced`.
 
 **How it showed.** A worker whose folder was emptied neither started afresh nor exited, if the program's file had been replaced since it began. No trainer could reach it, and it told the master that all was well.
 

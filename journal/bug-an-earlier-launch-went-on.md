@@ -1,5 +1,7 @@
 # An earlier launch went on beside the new one
 
+Found in the review of 0.1.0.
+
 **How it showed.** A machine left a launch and was launched with another. The old launch evicted it, and one epoch had two memberships.
 
 **Cause.** Nothing asked or told the old launch, and it evicted by itself.

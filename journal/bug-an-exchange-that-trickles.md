@@ -1,5 +1,7 @@
 # An exchange that trickled never counted as stalled
 
+Found in the review of 0.1.0.
+
 **How it showed.** Under `peers --spare 0`, with 4,003 samples of uneven sizes and syncs of 0.1 s, an epoch that takes 3 s with a spare of 0.1 took 25 to 35 s.
 
 **The cause.** A worker frees a sample on its next owner's receipt, which waits for a sync. With no spare, the only room is the difference between slices, so each sync moved a few samples.

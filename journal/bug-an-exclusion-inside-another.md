@@ -1,5 +1,7 @@
 # An `--exclude` inside another was refused
 
+Who found it was not recorded.
+
 **How it showed.** `--exclude old --exclude '*.tmp'` failed with "matches nothing" if all such files lay in `old/`. In a bucket it worked.
 
 **Cause.** A listing does not enter a folder that is excluded, so the second glob never met its files.

@@ -1,5 +1,7 @@
 # With no spare, the index passed its allowance
 
+Found in the review of 0.1.0.
+
 **How it showed.** With `--spare 0` and uneven samples, a worker's folder outgrew its budget and the allowance for bookkeeping.
 
 **Cause.** Every epoch cut samples into more pieces, and each piece lengthens a record. The excess was taken only from side information, of which there was none.

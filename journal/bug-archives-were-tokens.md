@@ -1,5 +1,7 @@
 # Archives were cut into tokens
 
+Found in the review of 0.1.0.
+
 **How it showed.** An `.npz` or `.npy.gz` of even size was trained on, byte for byte.
 
 **Cause.** Only `.npy`'s magic was looked for.

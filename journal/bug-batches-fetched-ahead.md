@@ -1,5 +1,7 @@
 # A position skipped the batches that a wrapper had fetched ahead
 
+Who found it was not recorded.
+
 **How it showed.** Under a CUDA prefetcher, each resume missed a batch. So did a state from before the job's first backward pass, one from just after the empty step that
 `torch.distributed.checkpoint` takes, and one of a loop that steps before its backward pass or fetches between the two. A resume after an evaluation on the training loader trained on that epoch again.
 

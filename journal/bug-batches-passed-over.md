@@ -1,5 +1,7 @@
 # Batches that a loop passed over were taken for ones fetched ahead
 
+Found by trying to break an earlier fix.
+
 **How it showed.** In ordinary programs that were written to break [the count of batches fetched ahead](bug-batches-fetched-ahead.md), and run on the code before and after it. Of 480 loops, the state was
 always right in 394 before, and in 117 after. These went wrong, so that a resume trained on batches again:
 

@@ -1,5 +1,7 @@
 # Changes of membership were confirmed, and then lost
 
+Found in the review of 0.1.0.
+
 **How it showed.** `members remove w3` exited with 0, and the next master had w3 as a member: after a cut, a stall, a crash of the workers, or the loss of etcd.
 
 **Cause.** The master answered after 2 s whatever the workers knew, and workers reported the roster in memory. Two masters could also give different rosters one term and version.

@@ -1,5 +1,7 @@
 # The checks missed divisions, and ended right programs
 
+Found in the review of 0.1.0.
+
 **How it showed.** Ranks that each took an unbroken run of their samples trained on a fraction, with no error. A shuffled pass that stopped at just
 half raised, as did an iterable that made two views of each sample.
 

@@ -1,5 +1,7 @@
 # A count or a length stood for the wrong samples
 
+Found in the review of 0.1.0.
+
 **How it showed.** Under `in_order=False`, a resume missed one batch and repeated another. A `StatefulDataLoader` over a wrapper resumed on other
 ranks at the wrong samples. A wrapper that was made in a resumed epoch cut every later one as short.
 

@@ -1,5 +1,7 @@
 # Damaged tar shards lost samples
 
+Found in the review of 0.1.0.
+
 **How it showed.** A download that had reserved its room and stopped gave 42 of 400 samples. Two neighbours with one key became one sample.
 
 **Cause.** Any number of zero blocks passed for end markers, and nothing looked for a repeated name.

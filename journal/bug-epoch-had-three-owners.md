@@ -1,5 +1,7 @@
 # The dataset, the loader and the framework each kept an epoch
 
+Found in the review of 0.1.0.
+
 **How it showed.** A Lightning fit that `max_time` stopped skipped 102 of an epoch's 120 samples on resume. A fit after `validate(ckpt_path=...)`
 began at that checkpoint. A second resume under `limit_train_batches` trained on extra batches. A loader made in a resumed epoch took its rest for the
 length of every epoch. The Trainer took an epoch with no batch left for an empty dataset. `EpochLoader` and `accelerator.prepare()` overruled

@@ -1,5 +1,7 @@
 # The Trainer's `eval_loss` was too high
 
+Found in the review of 0.1.0.
+
 **How it showed.** For a language model, wherever the ranks' batches differed in size.
 
 **Cause.** The stock Trainer had scaled each rank's loss by its share of the step's tokens, and we weighed it by its samples again.

@@ -1,5 +1,7 @@
 # A restarted worker was evicted too soon
 
+Found in the review of 0.1.0.
+
 **How it showed.** In the simulation a worker was evicted after 1.56 s of silence, where `--evict-after` was 1.97 s.
 
 **Cause.** A process that waits for its predecessor's link to be given up resets the count of silence, but the next count went back to when the predecessor was heard.

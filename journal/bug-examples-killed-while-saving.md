@@ -1,5 +1,7 @@
 # A kill during a save broke the next run of two examples
 
+Found in the review of 0.1.0.
+
 **How it showed.** Every later run of the Accelerate or Transformers example died on half a checkpoint.
 
 **Cause.** One wrote over its only checkpoint, and the other took the newest, whole or not.

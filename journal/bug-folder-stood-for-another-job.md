@@ -1,5 +1,7 @@
 # A folder stood for whoever had its port
 
+Found in the review of 0.1.0.
+
 **How it showed.** `reshuffle members OLD_DIR remove w1` removed w1 from another job, which had port 7400 by then. `status OLD_DIR` showed that job's
 epochs, if it had the same corpus and seed.
 

@@ -1,5 +1,7 @@
 # A worker's key could make up a release, a vote or a term
 
+Found in the review of 0.1.0.
+
 **How it showed.** One hello "remembered" a release among eight workers, or a vote for one, and trainers got 90 of 240 samples. Another claimed a term that left no room to count on.
 
 **Cause.** A master believed whatever a worker handed back.

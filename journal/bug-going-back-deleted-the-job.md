@@ -1,5 +1,7 @@
 # Going back to 0.1.0 deleted the job
 
+Found by [a search of new ground](searching-new-ground.md).
+
 **How it showed.** This version began a job on a corpus with a `.DS_Store`. The same line under 0.1.0, as from a stale environment, deleted the master's record and the workers' disks, and trained on other slices.
 
 **Cause.** 0.1.0 takes that file for a sample, so it saw another job, and it [deletes another job unasked](bug-run-deleted-a-job-unasked.md), before any node has read a version. It does so too if it cannot read `launch.json`.

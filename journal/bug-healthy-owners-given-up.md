@@ -1,6 +1,6 @@
 # Healthy owners were given up
 
-Cases: `transports/capped_owner_is_given_up`, `transports/slow_steps_give_up_owners`.
+Found in the review of 0.1.0. Cases: `transports/capped_owner_is_given_up`, `transports/slow_steps_give_up_owners`.
 
 **How it showed.** When a job under `--peer-rate` grew from 2 workers to 48, a third of the corpus crossed the link again. With steps of 11 s, senders began to send samples after ten minutes.
 

@@ -1,6 +1,6 @@
 # Heavy tails cost over half
 
-Cases: `shuffle/rare_epoch_over_half`, `shuffle/few_workers_over_half`, `shuffle/samples_of_several_slices`.
+Found in the review of 0.1.0. Cases: `shuffle/rare_epoch_over_half`, `shuffle/few_workers_over_half`, `shuffle/samples_of_several_slices`.
 
 **How it showed.** Jobs of 3 or 4 workers with uneven samples had a rare epoch over half of uncoded. With sigma 2 and 16 samples a worker, one in seven was.
 

@@ -1,5 +1,7 @@
 # Held-out data was trained on
 
+Found in the review of 0.1.0.
+
 **How it showed.** C4's validation files and `Test/` folders became training samples with no word. `val/` got a warning, but only from whichever
 command indexed first. So did a mistyped `--exclude`.
 

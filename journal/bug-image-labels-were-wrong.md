@@ -1,5 +1,7 @@
 # Image labels were wrong
 
+Found in the review of 0.1.0.
+
 **How it showed.** With `--exclude val` every label was 0. With a split `valid/` and a class `valid`, every validation image had that class.
 
 **Cause.** Classes were sought below a shared folder only if there was a validation split, and a tie between depths in the split went to the

@@ -1,5 +1,7 @@
 # Junk was trained on, and data was passed over
 
+Found in the review of 0.1.0.
+
 **How it showed.** `.DS_Store` and all of `.git` were samples, and `.git` was class 0. So were a shard's `README` and `._0.jpg`. Yet `_OBlg.json` was
 left out of JSONL with no word.
 

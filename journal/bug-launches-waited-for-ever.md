@@ -1,5 +1,7 @@
 # Launches waited for ever
 
+Found in the review of 0.1.0.
+
 **How it showed.** If one machine failed before its worker had met the master, the others never went on or ended. With `--masters N`, once the head was lost,
 senders left early and nobody ended a stuck job. Under elastic torchrun, ranks that were in `set_epoch` when a machine was lost waited on after its eviction.
 

@@ -1,6 +1,6 @@
 # Listening at the wrong address
 
-Cases: `transports/standby_picks_the_interface`, `transports/sender_keeps_old_address`.
+Found in the review of 0.1.0. Cases: `transports/standby_picks_the_interface`, `transports/sender_keeps_old_address`.
 
 **How it showed.** A sender beside a standby whose name resolves to 127.0.1.1 listened on loopback, and one with no route to the standby exited. A sender whose machine
 got a new address went on naming the old one. Either way the job hung, and `status` blamed the workers.

@@ -1,5 +1,7 @@
 # A listing was not the corpus
 
+Found in the review of 0.1.0.
+
 **How it showed.** A link to `..` brought `val/` into `train/`. An old S3 store gave only its first 1,000 objects. A web file with no date and no
 strong ETag kept its old rows for ever.
 

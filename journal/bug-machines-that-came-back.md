@@ -1,5 +1,7 @@
 # Machines that came back were not members
 
+Found in the review of 0.1.0.
+
 **How it showed.** One that restarted within 3 s got a new name, and its old one stayed a member. One that woke after its eviction, or was started again, raised
 `Removed`.
 

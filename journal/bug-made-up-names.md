@@ -1,5 +1,7 @@
 # Made-up names filled memory and cut links
 
+Found in the review of 0.1.0.
+
 **How it showed.** With the worker's key, 40 hellos with names of 30 MB held 1.2 GB of a relay. And 8,300 visits with long addresses made the master's list of them longer than a message
 may be, so that no worker could connect again.
 

@@ -1,6 +1,6 @@
 # Messages that grew with the job
 
-Cases: `disk/long_slice_never_arrives`, `disk/long_needs_cut_the_link`.
+Found in the review of 0.1.0. Cases: `disk/long_slice_never_arrives`, `disk/long_needs_cut_the_link`.
 
 **How it showed.** With no fault at all, a slice of 2.6 million token windows was released and never reached its trainer. And a worker with
 7 million exceptions to the layout was cut off by the master, again and again.

@@ -1,5 +1,7 @@
 # Mistakes that nobody named
 
+Found in the review of 0.1.0.
+
 **How it showed.** Machines that shared a `--dir` without working locks, ranks of separate launches whose workers had distinct names, and `up` on another job's
 workers all waited in silence. `--report` could be empty, and three commands panicked on a closed pipe.
 

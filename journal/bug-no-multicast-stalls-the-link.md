@@ -1,6 +1,6 @@
 # Without multicast the rate fell to 1 Mbit/s
 
-Case: `transports/no_multicast_stalls_the_link`.
+Found in the review of 0.1.0. Case: `transports/no_multicast_stalls_the_link`.
 
 **How it showed.** Where multicast reached nobody, the sender cut any `--rate` to 1 Mbit/s and stayed there.
 

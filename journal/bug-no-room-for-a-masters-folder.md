@@ -1,5 +1,7 @@
 # A master exited if its disk had no room for its folder
 
+Found by the check of promises.
+
 **How it showed.** In the check of promises (D35, seed 850912), a master that had been wiped restarted on a full disk, and exited with 2. It is promised to wait for room.
 
 **Cause.** It waited for room for its record, but took every failure to make its folder for a bad `--dir`.

@@ -1,5 +1,7 @@
 # One failed read ended a sender, or indexing
 
+Found by [a search of new ground](searching-new-ground.md).
+
 **How it showed.** A sender restarted without its staged copies while a file was changed, or its store was down. It exited with 2, so the job never named the file, and did not go on when that was put back.
 And a single reply that broke off ended indexing, if the web server gave no ETag.
 

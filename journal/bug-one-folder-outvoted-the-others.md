@@ -1,5 +1,7 @@
 # One machine's folder outvoted the others
 
+Found in the review of 0.1.0.
+
 **How it showed.** A replacement that had once run with `--transport relay` changed the scheme: 32 of 120 samples were trained on twice, 32 never, and `run`
 exited with 0. One with an older launch kept that name, and checkpoints raised `StateMismatch`. One that had been tested alone could not rejoin.
 

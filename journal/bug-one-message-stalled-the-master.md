@@ -1,5 +1,7 @@
 # One message stalled the master
 
+Found in the review of 0.1.0.
+
 **How it showed.** With the monitor's key, one checkpoint of 9 MB kept the master's loop busy for many seconds before it was refused. No epoch was released meanwhile.
 
 **Cause.** The check of roles decodes a message to learn its kind, and decoding a checkpoint built and sorted the whole membership for each of its 1,000 stages.

@@ -1,5 +1,7 @@
 # A replaced worker still had its vote
 
+Found in the review of 0.1.0.
+
 **How it showed.** A frozen worker was replaced, and woke across a cut. Each of two masters had two votes of three.
 
 **Cause.** Votes were counted by name, and nothing recorded which process held it.

@@ -1,5 +1,7 @@
 # Any user of the machine could join a job
 
+Found in the review of 0.1.0.
+
 **How it showed.** Under the README's `reshuffle run`, another user joined as a sender, and the trainer read 99 forged samples of 240 with no
 error. With `reshuffle worker` and `members` he made himself the only member, and was sent a corpus whose folder had mode 700.
 

@@ -1,5 +1,7 @@
 # A small Parquet file aborted indexing
 
+Found in the review of 0.1.0.
+
 **How it showed.** A file of 350 bytes took all memory, and one with a schema 30,000 deep overflowed the stack. Neither was named.
 
 **Cause.** The library copied a dictionary's value for each use, and our check of that trusted an optional statistic. It parses a schema by recursion.

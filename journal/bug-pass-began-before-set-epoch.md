@@ -1,5 +1,7 @@
 # A pass that began before `set_epoch` mixed two epochs
 
+Found in the review of 0.1.0.
+
 **How it showed.** With loader processes, an iterator made before `set_epoch`, or one over a sampler that never ends, gave batches of the old epoch in
 place of the new one's first.
 

@@ -1,5 +1,7 @@
 # Writes followed another user's links
 
+Found in the review of 0.1.0.
+
 **How it showed.** Another user made `/tmp/reshuffle-job-4711/run-0` beforehand, with `launch.lock` as a link to the victim's checkpoint, and `run` emptied
 that. A worker did the same through a link named `lease`.
 

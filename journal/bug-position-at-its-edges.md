@@ -1,5 +1,7 @@
 # A position stood still, and a peek used up a short rest
 
+Found by trying to break an earlier fix.
+
 **How it showed.** In programs written to break [the position at a step](bug-position-counted-batches-handed-out.md):
 
 - A Lightning module with no optimizer resumed at the start of its epoch, and a finished fit did its last epoch again. A loop with no optimizer stayed at the job's start for good, once any optimizer in the process had stepped.

@@ -1,5 +1,7 @@
 # A saved position counted batches that had not reached the weights
 
+Found in the review of 0.1.0.
+
 **How it showed.** A resume missed the batches whose gradients were still accumulating at the checkpoint: after Lightning's validation in mid-step, on
 an exception, on the Hugging Face Trainer's SIGTERM, or at Accelerate's `save_state`. A peek set the count to 1, so later checkpoints resumed too
 early or too late. With persistent processes it also sent the pass itself back to the start, and under Accelerate it hid the epoch's last batch from

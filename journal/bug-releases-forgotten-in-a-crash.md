@@ -1,5 +1,7 @@
 # A release that trainers held was forgotten
 
+Found in the review of 0.1.0.
+
 **How it showed.** All workers crashed just after a release, and the master's record was lost. The job went back an epoch, or released it again to other members.
 
 **Cause.** A worker handed the slice over while the save of its record was only submitted, and votes are in memory.

@@ -1,5 +1,7 @@
 # A worker's report steered terminals
 
+Found in the review of 0.1.0.
+
 **How it showed.** An escape sequence in one worker's reported problem reached other machines' trainers in `Timeout` and the progress line, where it could set the clipboard.
 
 **Cause.** The master bounded the length of a caller's words, and only `status` took control characters out.

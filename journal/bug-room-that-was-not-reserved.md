@@ -1,6 +1,6 @@
 # Room that was not reserved
 
-Cases: `disk/copy_on_write_disk_fills_up`, `disk/full_disk_without_fallocate`.
+Found in the review of 0.1.0. Cases: `disk/copy_on_write_disk_fills_up`, `disk/full_disk_without_fallocate`.
 
 **How it showed.** On btrfs a worker filled a disk of 1.3 times its budget within a few epochs. On ext4 without extents, six workers with room for 1.5 slices each never got epoch 0. Both jobs then waited for ever.
 

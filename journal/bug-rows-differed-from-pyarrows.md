@@ -1,5 +1,7 @@
 # Rows differed from pyarrow's
 
+Found in the review of 0.1.0.
+
 **How it showed.** Rows of a partitioned dataset lacked the partition's columns, often the label. Zoned times came in UTC, UUIDs as bytes and `bool8`
 as a number. A dictionary of booleans, decimals or nulls was called damaged.
 

@@ -1,5 +1,7 @@
 # `run` killed the wrong processes, and missed signals
 
+Found in the review of 0.1.0.
+
 **How it showed.** It killed a script's own `> >(gzip > log)`. After `pkill -9 reshuffle`, old ranks trained on in the next launch. It never ended if its parent
 ignored SIGCHLD, ignored SIGTERM as a container's first process, and could lose a signal that the keeper was sent too. SIGUSR1 killed the batch script's task.
 

@@ -1,5 +1,7 @@
 # `run` deleted a job unasked
 
+Found in the review of 0.1.0.
+
 **How it showed.** After a file vanished, `run` deleted the job and trained on 483 of 883 rows, with a warning. A damaged `launch.json` cost a machine its
 samples and its name.
 

@@ -1,5 +1,7 @@
 # Secrets in errors, and a password outside TLS
 
+Found in the review of 0.1.0.
+
 **How it showed.** `--etcd HOST:PORT` sent etcd's password over plain HTTP though `ETCDCTL_CACERT` was set. A signed URL, or a Google key in the wrong variable, was copied into the error.
 
 **Cause.** An address without a scheme always meant `http://`. Our own parsers quote nothing, but clap, object_store and serde do.

@@ -1,5 +1,7 @@
 # Short passes trained on the same batches
 
+Found in the review of 0.1.0.
+
 **How it showed.** Ten passes of 20 steps with no `set_epoch` trained on 800 samples, of which 80 were distinct.
 
 **Cause.** A pass counted as a repeat only once earlier ones had read half of the epoch.

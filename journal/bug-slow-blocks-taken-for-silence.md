@@ -1,6 +1,6 @@
 # Slow blocks were taken for silence
 
-Cases: `transports/uncapped_peers_send_thrice`, `transports/slow_worker_never_served`, `transports/narrow_link_never_delivers`.
+Found in the review of 0.1.0. Cases: `transports/uncapped_peers_send_thrice`, `transports/slow_worker_never_served`, `transports/narrow_link_never_delivers`.
 
 **How it showed.** With 4 MB samples and no fault, 24 workers behind 100 Mbit/s cost three passes, a worker on a port of 5 Mbit/s never got its slice,
 and a relay behind 8 Mbit/s never got a block.

@@ -1,6 +1,6 @@
 # Sound samples counted as damaged
 
-Case: `disk/sound_sample_counted_as_damaged`.
+Found in the review of 0.1.0. Case: `disk/sound_sample_counted_as_damaged`.
 
 **How it showed.** Under `peers --spare 0`, `status` counted damaged samples on sound disks.
 

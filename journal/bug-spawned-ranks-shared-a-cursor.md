@@ -1,5 +1,7 @@
 # Spawned ranks shared one dataset's memory
 
+Found in the review of 0.1.0.
+
 **How it showed.** Under `ddp_spawn`, `ddp_notebook` or `mp.spawn`, an ordinary fit died of `EpochRepeated`.
 
 **Cause.** The cursor and the counts of reads are shared with every child process, for the sake of loaders. Ranks got them too, and added up each

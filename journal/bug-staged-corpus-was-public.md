@@ -1,5 +1,7 @@
 # A staged corpus was open to all
 
+Found in the review of 0.1.0.
+
 **How it showed.** Another user read the staged copy of a corpus whose own folder had mode 700.
 
 **Cause.** Staging created its folder and files with the umask. Only a worker narrowed that.

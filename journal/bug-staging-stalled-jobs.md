@@ -1,5 +1,7 @@
 # Staging stalled jobs
 
+Found in the review of 0.1.0.
+
 **How it showed.** A job that waited for a changed file deleted a newer job's copies every second. A copy with a bad sector was never made again. An
 update of zstd would have left a job unable to stage again.
 

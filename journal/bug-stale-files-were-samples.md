@@ -1,5 +1,7 @@
 # Files that the format had dropped were samples
 
+Found in the review of 0.1.0.
+
 **How it showed.** A folder that `save_to_disk` wrote twice gave 150 rows for 60. A Delta table gave its deleted rows. MDS shards passed with a wrong
 hash or count, and counted twice if `--exclude '*.json'` hid the index.
 

@@ -1,5 +1,7 @@
 # A loaded state was dropped in silence
 
+Found in the review of 0.1.0.
+
 **How it showed.** The epoch began again after `torch.distributed.checkpoint` had loaded a state, after an elastic resume that followed a peek, and
 after a second `set_epoch`. A state from the end of another job's epoch was accepted.
 

@@ -1,5 +1,7 @@
 # A stolen name made the real worker exit
 
+Found in the review of 0.1.0.
+
 **How it showed.** While w2 restarted, another holder of the worker's key took its name. The real w2 exited with 2, and the impostor had the next epoch released.
 
 **Cause.** A name belongs to whoever connects first, and the second was told to exit.

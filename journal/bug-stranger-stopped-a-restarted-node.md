@@ -1,5 +1,7 @@
 # A stranger stopped a node that restarted
 
+Found in the review of 0.1.0.
+
 **How it showed.** A stranger answered on a dead master's port with a TLS alert. A worker that restarted exited with 2, which systemd takes as final, before it had tried the leader.
 
 **Cause.** Until a process had reached any peer, the first mismatch of credentials was taken for its own mistake.

@@ -1,5 +1,7 @@
 # A `Subset` held out samples that had been trained on
 
+Found in the review of 0.1.0.
+
 **How it showed.** With the first tenth as a validation set, 60 of its 60 samples had been trained on by the third epoch.
 
 **Cause.** Positions hold other samples in each epoch, and the checks allowed both the first samples and any selection of over half.

@@ -1,5 +1,7 @@
 # The head of a launch was believed
 
+Found in the review of 0.1.0.
+
 **How it showed.** With only a worker's key, a head wrote a file anywhere on the trusted machine, and had machines delete their samples and the master's record.
 Any machine could drive the launch's id to where no later launch took effect.
 

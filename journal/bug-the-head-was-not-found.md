@@ -1,5 +1,7 @@
 # The head was not found
 
+Found in the review of 0.1.0.
+
 **How it showed.** Launches timed out if the head's name had moved, if it was named `localhost`, if its port came free only later, or after a short silence
 during indexing. A head that began alone, and knew its name as loopback, could not be joined.
 

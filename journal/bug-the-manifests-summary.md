@@ -1,5 +1,7 @@
 # The manifest's summary was trusted too much, and too little
 
+Found in the review of 0.1.0.
+
 **How it showed.** A forged list of staged files made a sender unpack a file outside the corpus. An honest list of 600,000 was called damaged.
 
 **Cause.** Only entries had their paths checked, and a summary could be at most 64 MiB.

@@ -1,5 +1,7 @@
 # A flipped bit in the record was believed
 
+Found in the review of 0.1.0.
+
 **How it showed.** One bit of a name in `job.json` changed, and a released epoch got other slices.
 
 **Cause.** The record had no checksum.

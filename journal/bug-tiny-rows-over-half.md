@@ -1,6 +1,6 @@
 # Tiny rows cost over half
 
-Cases: `shuffle/tiny_rows_over_half`, `shuffle/lane_restart_over_half`, `shuffle/rows_below_their_labels`, and the last job of `shuffle/other_schemes_over_half`.
+Found in the review of 0.1.0. Cases: `shuffle/tiny_rows_over_half`, `shuffle/lane_restart_over_half`, `shuffle/rows_below_their_labels`, and the last job of `shuffle/other_schemes_over_half`.
 
 **How it showed.** Rows of 32 bytes cost 0.58 of uncoded in every epoch. Rows of 60 cost 0.54 when a lane restarted, and 0.55 under `lookahead`.
 

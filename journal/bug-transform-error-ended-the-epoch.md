@@ -1,5 +1,7 @@
 # An error in a transform ended the epoch in silence
 
+Found in the review of 0.1.0.
+
 **How it showed.** A `StopIteration` ended a loader's pass, and an `IndexError` a loop over the dataset.
 
 **Cause.** Python's loops take both for the end.

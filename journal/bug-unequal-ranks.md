@@ -1,5 +1,7 @@
 # Unequal numbers of ranks repeat or leave out many samples
 
+Who found it was not recorded.
+
 **How it shows.** With one rank on one machine and two on another, `pad` repeats half as many samples as the corpus has, and warns.
 
 **Cause.** Every machine has a slice of S samples, to within one. Under `pad` and `drop` every rank takes the same number L, or DDP hangs. A machine with r ranks so reads rL samples of its own slice.

@@ -1,5 +1,7 @@
 # Rows that compress unevenly cost over half
 
+Found in the review of 0.1.0.
+
 **How it showed.** With one row in six an image and the others padded, every fourth epoch cost 0.79 of uncoded, with no warning.
 
 **Cause.** Phases hold equal bytes before compression, so one held nearly all the stored bytes. The forecast sorted the stored sizes again, and so

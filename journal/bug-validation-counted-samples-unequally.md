@@ -1,5 +1,7 @@
 # Validation counted samples twice, or weighed them wrongly
 
+Found in the review of 0.1.0.
+
 **How it showed.** A dataset made before the process group gave each rank its machine's whole part, if the launcher set no `LOCAL_WORLD_SIZE`. Under
 tensor parallelism `gather_uneven` had each sample once for each rank of its replica. Lightning's `self.log(sync_dist=True)` gave a model that is
 always right an accuracy of 1.06.

@@ -1,5 +1,7 @@
 # Validation raised while a lost machine awaited its eviction
 
+Found in the review of 0.1.0.
+
 **How it showed.** Trainers that elastic torchrun had restarted died of `MembershipMismatch` after 5 s, and used up a restart.
 
 **Cause.** `set_epoch` waits for the job's members to be the group's workers, but the validation split did not.

@@ -1,5 +1,7 @@
 # The validation split was divided again behind a wrapper
 
+Found in the review of 0.1.0.
+
 **How it showed.** Metrics covered one rank's share of the split, with no error.
 
 **Cause.** The check sat in `__getitems__`, which wrappers do not forward, and knew only samplers that name their number of ranks.

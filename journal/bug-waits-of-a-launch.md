@@ -1,5 +1,7 @@
 # Three waits of a launch had no end, and one ended too soon
 
+Who found it was not recorded.
+
 **How it showed.** With its only sender or relay stopped by SIGSTOP, a launch waited for ever. So did a machine whose command had once ignored a SIGHUP, when the
 head was later lost, and one whose disk was too full for `launch.json`. And a job that was suspended while its machines gathered gave up as soon as it was resumed.
 

@@ -1,6 +1,6 @@
 # Warnings that never came
 
-Cases: `shuffle/run_hides_the_warnings`, `shuffle/validation_takes_the_spare_unwarned`, `shuffle/other_schemes_over_half`, `shuffle/short_slices_keep_company`.
+Found in the review of 0.1.0. Cases: `shuffle/run_hides_the_warnings`, `shuffle/validation_takes_the_spare_unwarned`, `shuffle/other_schemes_over_half`, `shuffle/short_slices_keep_company`.
 
 **How it showed.** Jobs cost over half, or kept samples in the same company, with no word on the terminal.
 
