@@ -92,7 +92,7 @@ def test_the_readmes_forecast_names_a_transport(tmp_path):
     assert "use --transport peers" in paste(forecast, tmp_path)
 
 
-def test_the_guides_commands_name_only_flags_that_exist():
+def test_the_guides_commands_name_the_flags_that_they_need_and_only_those_that_exist():
     usage = functools.cache(lambda verb: subprocess.check_output(["reshuffle", verb, "--help"], text=True))
     lines = (
         line
@@ -111,6 +111,8 @@ def test_the_guides_commands_name_only_flags_that_exist():
             re.findall(r"--[\w-]+", usage(verb))
         )
         assert not unknown, f"reshuffle {verb}"
+        required = set(re.findall(r"--[\w-]+", re.search("^Usage: .*", usage(verb), re.MULTILINE)[0]))
+        assert "..." in words or required <= set(words), f"reshuffle {verb} {' '.join(words)}"
 
 
 def test_every_link_leads_somewhere():
