@@ -20,7 +20,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Why lanes bend the statistics](lanes-and-statistics.md): where `ring` differs from chance
 - [Seats to workers](seats-to-workers.md): what a change of membership moves
 - [The structured cover](the-structured-cover.md): the published scheme, with whole samples
-- [Few workers: keepsakes](few-workers.md): an economy for small jobs, since removed
+- [Few workers: keepsakes](few-workers.md): an economy for small jobs, now kept only for heavy samples
 - [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
 - [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait

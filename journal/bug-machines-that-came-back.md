@@ -11,7 +11,7 @@ started.
 **Fix.** A newcomer waits until every other machine has been heard since, or is absent. Machines are added together, the evicted too, and commands wait for
 that.
 
-**Cost.** Joining takes up to 5 s more if some machine has just fallen silent. A machine that the operator removed while it was away is added again if it wakes.
+**Cost.** Joining takes up to 5 s more if some machine has just fallen silent. A machine that the operator removed while it was away was added again if it woke, until [a later fix](bug-run-undid-a-removal.md).
 
 **Tests.** `test_a_machine_that_*` and `test_the_command_of_a_machine_that_comes_back_starts_once_that_is_a_member` in tests/test_launch_faults.py.
 
