@@ -17,6 +17,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
@@ -45,6 +46,16 @@ def loader_of(cluster, worker):
     return reshuffle.torch.EpochLoader(DataLoader(dataset_of(cluster, worker), BATCH))
 
 
+def train_on_one_batch(loader):
+    """A batch that is only looked at does not count."""
+    weight = torch.zeros(1, requires_grad=True)
+    optimizer = torch.optim.SGD([weight], lr=1)
+    for _ in loader:
+        weight.sum().backward()
+        optimizer.step()
+        break
+
+
 def keys_of(parts):
     return {name: list(part.keys) for name, part in parts.items()}
 
@@ -67,7 +78,7 @@ def leave_up_folder(folder):
         dataset.set_epoch(EPOCH)
         loader = loader_of(cluster, "w1")
         loader.set_epoch(EPOCH)
-        next(iter(loader))
+        train_on_one_batch(loader)
         rest = reshuffle.checkpoint(cluster.workers, BATCH)
         printed = in_parallel(
             lambda name: cluster.command(

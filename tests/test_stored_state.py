@@ -21,7 +21,7 @@ from test_bad_input import assert_refused
 from test_formats import table_of_every_type, write_rows_whose_longest_alone_do_not_compress
 from test_selection import write_files
 
-VERSIONS = ["0.1.0"]
+VERSIONS = ["0.1.0", "0.2.0"]
 
 
 @pytest.fixture(params=VERSIONS)
@@ -97,6 +97,7 @@ def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site,
     assert keys_on(site.launch(MACHINES, *flags), EPOCH) == saved["run"]
 
 
+@pytest.mark.parametrize("saved", ["0.1.0"], indirect=True)
 def test_a_launch_that_has_begun_keeps_the_first_release_out_of_its_folder(site, saved):
     """0.1.0 refuses a folder that lacks this file. It would delete a job whose corpus it reads otherwise."""
 
