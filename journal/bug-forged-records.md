@@ -20,3 +20,18 @@ Any worker can cause an election, or make a master wait that has yet to lead.
 `a_made_up_term_leaves_room_to_count_on` and `a_blank_standby_that_only_a_liar_has_come_to_believes_no_forgery`.
 
 **Cases.** `security/forged_release`, `security/forged_vote`, `security/forged_term`.
+
+## A leader shut out workers whose term was far ahead
+
+Found by a sweep of the simulation (seed 7090018036).
+
+**How it showed.** No epoch was released, long after the last forgery. Two workers called the leader several times a second, and it hung up on them.
+
+**Cause.** Forged hellos had driven the other master's term 262,145 above the leader's. Those two heard that term as that master campaigned, with no seal, and refused every order below it.
+A leader took any bare term that far ahead for a lie, and so never reached it.
+
+**Fix.** A leader too approaches the term that a member or voter has seen, by 65,536 a hello (`observe_term_seen_by`).
+
+**Cost.** Such a hello causes an election, as one that is a single term ahead always could.
+
+**Tests.** `a_leader_catches_up_with_a_member_whose_term_is_far_ahead` in `forgeries.rs`, and the seed, `a_job_with_credentials_goes_on_after_many_cuts_and_forgeries`.

@@ -162,6 +162,20 @@ fn a_made_up_term_leaves_room_to_count_on() {
     assert!(blank.status().leads && blank.status().term < 1 << 20);
 }
 
+/// A liar has driven another master's term up, and the member has heard that with no seal.
+#[test]
+fn a_leader_catches_up_with_a_member_whose_term_is_far_ahead() {
+    let (mut leader, ..) = having_released(OURS);
+    leader.hang_up(W0);
+    let term_seen = 4 << 16;
+    for _ in 0..4 {
+        let (name, role, voter) = ("w0".into(), WORKER.into(), Voter::default().into());
+        leader.say(W0, &ToMaster::Hello { term_seen, name, incarnation: W0.0 as u32, role, voter });
+    }
+    follow(&mut leader);
+    assert!(leader.status().leads && leader.status().term > term_seen);
+}
+
 #[test]
 fn only_a_master_can_void_votes() {
     let (mut standby, voided) = (blank_master(OURS), Voided(1, 5));

@@ -229,8 +229,7 @@ fn a_job_with_credentials_begins_after_two_masters_took_changes_that_neither_con
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn a_worker_asks_for_no_epoch_of_its_own_accord_when_it_comes_from_a_master_with_another_history() {
+fn a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch() {
     faults_of_passing(590_002_280..590_002_281);
 }
 
@@ -241,7 +240,6 @@ fn a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }

@@ -147,7 +147,7 @@ impl Master {
                 let knows_the_job = remembered.is_some();
                 let copy = remembered.as_ref().map(|state| self.examine(state, seal, &voter));
                 self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
-                self.observe_term(now, term_seen);
+                self.observe_term_seen_by(now, &name, term_seen);
                 // It would refuse every order.
                 if term_seen > self.election.highest_term() {
                     return self.hang_up(now, link, out);

@@ -201,6 +201,13 @@ impl Master {
         }
     }
 
+    /// Even a leader approaches a member's term. A liar may have driven another master's up, and a worker that has
+    /// heard that one refuses every order below it.
+    pub(super) fn observe_term_seen_by(&mut self, now: Time, name: &String, term: Term) {
+        let limit = self.election.highest_term.saturating_add(MAX_UNSEALED_TERMS);
+        self.observe_term(now, if self.has_or_will_have_a_vote(name) { term.min(limit) } else { term });
+    }
+
     /// Steps down if the term is news. A seal, a sender or a relay must have vouched for it.
     pub(super) fn observe_proven_term(&mut self, now: Time, term: Term) {
         if term <= self.election.highest_term || term >= MAX_COUNT {
