@@ -43,9 +43,9 @@ Now the sender counts who has asked. From the second round of parity on, it adds
 nothing where fewer than eight have asked, as under `ring`. More rounds of parity would have made a worker that multicast does not reach wait longer.
 The test is `a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers`, in `wire/src/repair/tests.rs`.
 
-## Two mistakes of the judges
+## Three mistakes of the judges
 
-Both were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
+All were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
 
 Seed 1081000293 was called stuck, and was only slow. Its cap of 350 bit/s was chosen for a corpus of one sample, of 29 bytes. The rest of an epoch gave that sample to each of 17 workers, at 166 bytes a fetch, and their pings took half of the link.
 That is 129 s with nothing lost, against a deadline of 120. The allowance for such repeats left out a rest that was released early, and all but the samples' own bytes.
@@ -53,6 +53,10 @@ It now covers both, at the 100 bytes a sample that the cap is chosen by. In retu
 
 In seed 8081006229 a worker was said to revoke a lease too soon. The members had changed, and all its ranks had asked for the same epoch again, which is to ask for another slice. The judge knew that, and looked away for as long as the members differed.
 When they changed back, it demanded the old lease again. It now demands a lease at all times until every rank has asked, and not afterwards.
+
+In seed 590002280 a worker was said to ask for an epoch of its own accord. A launch began on emptied machines while the master with the job's record was cut off, and released epoch 17 as serial 1.
+Then both workers were wiped again and came to that other master, which had epoch 16 as serial 5, and won. The trainers still held 17, among the same members, so their worker asked for it again, as it should.
+They had told it so before its first directive, and the judge forgot that as soon as the directive named a launch. It now does so at a process's first roster only if the launch overrules that release.
 
 ## A deadline that the link could not meet
 

@@ -75,7 +75,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 
 | test | cause |
 |---|---|
-| `a_worker_asks_for_no_epoch_of_its_own_accord_when_it_comes_from_a_master_with_another_history` | Found by a sweep. The trainers hold epoch 17 under serial 1, and the master that is elected has epoch 16 under serial 5, so the worker takes theirs for one that they went back to (`asking_again`). How the two histories arose is not traced, and no fix has been tried. |
 | `a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset` | Found by a sweep, and not traced. [Others of its kind](bug-long-waits-in-the-simulation.md) came from the order of fetches. |
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |

@@ -144,7 +144,9 @@ impl WorkerWatch {
             known.term = (term, None);
         }
         if let Some(launch) = roster.as_ref().map(|it| it.launch).filter(|launch| *launch != known.launch) {
-            (known.launch, known.release, known.held_over, known.handed_over) = (launch, None, None, None);
+            // A process that starts within a launch may hear what its trainers hold before it hears of that launch.
+            known.held_over.take_if(|(held, _)| known.roster.is_some() || launch.overrules(held));
+            (known.launch, known.release, known.handed_over) = (launch, None, None);
         }
         known.unsaved_rosters.extend(roster.clone());
         known.roster = roster.map(|roster| roster.members).or(known.roster.take());
