@@ -34,6 +34,14 @@ more than twice as long. So urgent fetches waited over 20 s, in part for the tur
 With that alone the seed passes at 5f73be9b. It had since drifted, and passed anyway. The tail is hardly thinner: with the limit at a tenth of a pass, 45 of 300 such jobs fail where 52 did, and at an eighth, 4 of 120 where 3 did.
 To count as urgent every fetch that a read waits for, beyond two a worker, was tried first. The seed then failed at another read, and that was dropped.
 
+## A relay that had lost its sender
+
+Seed 90015653, found by a sweep, is still open. A reset parted one of two relays from the only sender for 4.6 s. Meanwhile it ended every fetch at once, and its weight in the cap fell to an eighth of the other's.
+It wins that back by 1% in 100 ms, which takes 21 s. But it owed the fewest answers, so all four workers had their urgent fetches there when the sender returned.
+The last of those waited behind the others at 43 to 80 kbit/s, of a cap of 364. The wipe has no part in it.
+
+To give a relay its weight back when a sender returns would take a new message, or a change to how the cap is divided, for a wait that ends by itself. Neither has been tried.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.
