@@ -12,8 +12,12 @@
 
 **Bugs of the fix.** At first a master waited even with a sound manifest of other samples, so `up` on a grown corpus hung and printed nothing. And it could exit if the corpus was put back while it tried the other rules.
 Found by a tester of the corpus (cases `up_waits_on_a_changed_corpus`, `master_waits_for_another_job`, `corpus_put_back_during_a_try`). Now such a `--manifest` asks for another job, and is refused; a master that waits keeps what it makes of the changed corpus apart.
-One in the cache asks for nothing, since a sender may have made it (`head_shares_a_cache_beside_a_stray`). The master does exit if that sender shares its `--manifest` path. `up` also refuses if its master takes back a manifest that `index` had set aside.
-The tests are `test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache`, `test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again`, `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` and `test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir`.
+One in the cache asks for nothing, since a sender may have made it (`head_shares_a_cache_beside_a_stray`). `up` also refuses if its master takes back a manifest that `index` had set aside.
+The tests are `test_a_master_goes_on_if_the_corpus_is_put_back_while_it_tries`, `test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache`, `test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again`, `test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest` and `test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir`.
+
+**A sender made the manifest that they share.** Found by its author, reading the code. If both had lost one `--manifest` and the sender was first to index the changed corpus, the master took that for an operator's choice, and exited with 2.
+Now a sender that makes a named manifest leaves its digest beside it, in `NAME.as-found`, and the master waits beside a manifest with that digest. It still exits if it looks in the moment between the two writes.
+The test is `test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_corpus`.
 
 **Still open.** While it waits it answers no roll call, so workers that have all restarted elect no other master, as when it exited
 (`test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut`).

@@ -351,6 +351,42 @@ def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, t
     assert_goes_on(cluster, "s0", corpus)
 
 
+def test_a_master_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m0", "--manifest", manifest := tmp_path / "own.manifest")
+    with open(f"{manifest}.other-rules.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        restart(cluster, "m0")
+        wait_until(lambda: has_open(cluster.nodes["m0"]["pid"], lock.name), "m0 tries the other rules")
+        undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
+def test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    for name in ("m0", "s0"):
+        cluster.kill(name)
+        set_flag(cluster, name, "--manifest", tmp_path / "shared.manifest")
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    address = flag(cluster, "s0", "--master")
+    with socket.create_server(("127.0.0.1", 0)) as master:
+        master.settimeout(PATIENCE_S)
+        set_flag(cluster, "s0", "--master", f"127.0.0.1:{master.getsockname()[1]}")
+        cluster.restart("s0")
+        master.accept()[0].close()  # It calls once it has indexed the corpus.
+        cluster.kill("s0")
+    cluster.restart("m0")
+    await_a_wait_or_exit(cluster, "m0")
+    assert cluster.exit_status("m0") is None
+    undo()
+    set_flag(cluster, "s0", "--master", address)
+    cluster.restart("s0")
+    assert_goes_on(cluster, "m0", corpus)
+
+
 @pytest.mark.usefixtures("folder")
 def test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)

@@ -1,7 +1,8 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
-    io::{IsTerminal, stderr},
+    fs::{self, File},
+    io::{IsTerminal, Write, stderr},
     path::Path,
     sync::Mutex,
     thread,
@@ -101,6 +102,20 @@ pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, Corpu
         }
         error => Err(error),
     })
+}
+
+/// Notes that a sender has made the manifest at this path, of the corpus as it found it. So nobody has chosen it.
+pub fn note_as_found(path: &Path, manifest: &Manifest) {
+    let note = path.with_added_extension("as-found");
+    _ = fs::remove_file(&note);
+    // Without the note a master refuses that manifest, which harms no data.
+    _ = File::create_new(note).and_then(|mut file| file.write_all(&manifest.digest()));
+}
+
+/// Whether there is a sound manifest at this path that somebody may have chosen.
+pub fn is_chosen(path: &Path) -> bool {
+    let found = fs::read(path.with_added_extension("as-found")).unwrap_or_default();
+    Manifest::open(path).is_ok_and(|manifest| found != manifest.digest())
 }
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.

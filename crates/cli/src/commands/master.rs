@@ -114,9 +114,9 @@ pub fn run(args: Args) -> Result<()> {
                 && args.launch.is_none()
                 && (it.seed, it.spare) == (job.seed, job.spare)
         };
-        // A --manifest of other samples asks for another job, so a master that waits must not make one. What lies in
-        // the cache may be a sender's, of the corpus as it found it.
-        let is_given = has_one && args.corpus.names_a_manifest();
+        // A --manifest of other samples asks for another job, unless a sender has made it, so a master that waits must
+        // not make one. What lies in the cache may always be a sender's, of the corpus as it found it.
+        let is_given = args.corpus.names_a_manifest() && indexing::is_chosen(&manifest_path);
         if !is_given && let Some(job) = recorded.as_ref().filter(is_meant) {
             let remake = || indexing::try_to_remake(&corpus, &manifest_path, job.corpus);
             match indexing::outlasting_outages(|| true, remake) {

@@ -69,7 +69,13 @@ pub fn run(args: Args) -> Result<()> {
             }
             has_begun || silent_at.is_some_and(|at| at.elapsed() < SILENCE_LAPSES_AFTER)
         };
-        indexing::outlasting_outages(may_have_begun, || indexing::index_to_join(&corpus, &path))
+        let made = indexing::outlasting_outages(may_have_begun, || indexing::index_to_join(&corpus, &path));
+        if args.corpus.names_a_manifest()
+            && let Ok(manifest) = &made
+        {
+            indexing::note_as_found(&path, manifest);
+        }
+        made
     })?;
     manifest.check_selection(&corpus.selection)?;
     match indexing::stage(&corpus, &manifest) {
