@@ -139,13 +139,28 @@ A wait that names its command is the lesser harm.
 
 ## The few forgot that the rest were added back
 
-Found by a tester of recent fixes, and still open. Case: `the_few_forgot_that_the_rest_are_back`. 0.1.0 did it too.
+Found by a tester of recent fixes. Case: `the_few_forgot_that_the_rest_are_back`. 0.1.0 did it too.
 
-**How it shows.** Two of three workers are removed, and the master that confirmed it becomes the standby. They are added back, all three save that, and they get the next epoch.
+**How it showed.** Two of three workers are removed, and the master that confirmed it becomes the standby. They are added back, all three save that, and they get the next epoch.
 Then the leader and the third worker lose their folders while the two are down. The third elects the standby, and gets that epoch whole. It does so on an old disk too.
 
 **Cause.** Under the standby's roster the third is a quorum by itself once every master has answered, and nothing in reach remembers a later one.
 
-**Left to try.** Let the few go on only if one of them has run throughout. A job that has shrunk would then wait for `--force` after a power cut.
+**Fix.** A confirmed removal counts only while one of the few has brought a copy with the master's last release and generation, or has been told those by it (`one_of_the_few_remembers`).
+One of them had saved that before the removal was confirmed, so a power cut changes nothing. An empty disk, or one from an earlier epoch, vouches for nothing.
 
-**Test.** `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` in `tests/test_two_masters.py` is expected to fail.
+**Cost.** With several masters and no etcd: if over half of the workers are removed, and all the rest lose their disks before the next release, the job waits for `keep --force`, which `status` names.
+
+**Still open.** In three cases every master and every worker in reach holds just what it would in an ordinary recovery, so no rule can refuse the one and allow the other.
+
+| the wrong history | looks like |
+|---|---|
+| The few are back on disks from between the removal and the `add`. | A power cut in a job that has only shrunk. |
+| One of the few was cut off before the `add`, and those that saved it are wiped. | One worker of several is replaced in such a job. |
+| Half of the voters or more were kept, and all of those are wiped. | All workers lose their disks. This is [everything going back together](open-bugs.md#masters-security-and-launches). |
+
+Each also takes the loss of the new leader's record, with all those added back down. To have the `add` wait for all of the few would close the second, but then it would take `--force` just when one of them has died.
+
+**Tests.** `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` in `tests/test_two_masters.py`; `the_few_go_on_only_by_force_if_all_of_them_have_lost_the_last_release` and the one after it in `quorums.rs`.
+`the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` had restarted its one worker with no copy, which is this bug; it now brings what it saved.
+`test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` is expected to fail.

@@ -566,6 +566,33 @@ def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up
     assert part is None or list(part.members) == cluster.workers
 
 
+def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader(up, tmp_path):
+    """The former leader sees just what it would after a power cut, if the job had only shrunk."""
+    cluster, rest = up(3), ["w1", "w2"]
+    standby, folder = describe_second_master(cluster), flag(cluster, "w0", "--dir")
+    cluster.restart("m1")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    cluster.epoch(0)
+    cluster.command("members", "remove", *rest)
+    cluster.kill("m0")
+    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
+    cluster.restart("m0")
+    with contextlib.suppress(shutil.Error):  # The worker runs, and may rename a file meanwhile.
+        shutil.copytree(folder, tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
+    add = [cluster.program, "members", standby, "add", *rest]
+    wait_until(lambda: subprocess.call(add) == 0, "the rest are added back")
+    cluster.epoch(1)
+    for name in ("m1", *cluster.workers):
+        cluster.kill(name)
+    for name in ("m1", "w0"):
+        shutil.rmtree(flag(cluster, name, "--dir"))
+    shutil.copytree(tmp_path / "old", folder)
+    for name in ("m1", "w0"):
+        cluster.restart(name)
+    [part] = slices_within(cluster, 1, ["w0"], 30)
+    assert part is None or list(part.members) == cluster.workers
+
+
 def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
     earlier = stopped_after_four_epochs(up(3))
     cluster = up(3)

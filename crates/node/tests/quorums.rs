@@ -519,12 +519,52 @@ fn the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_a
             stage.say(link, &stage.having_saved(link));
         }
         assert_eq!(stage.orders_to(OPERATOR).any(|order| matches!(order, Order::Status(_))), is_confirmed);
+        let copy = JobState { roster: stage.roster_of(W0), ..record().state };
         [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
-        stage.greet_as(RESTARTED, "w0", WORKER, listing_two(Voter::default()));
+        stage.greet_as(RESTARTED, "w0", remembering(Some(copy), None), listing_two(Voter::default()));
         stage.report_roll_call(&[RESTARTED], call);
         stage.answer_polls(&[RESTARTED]);
         assert_eq!(stage.status().leads, leads);
     }
+}
+
+/// The rest may have been added back at another master, which has lost its record since.
+#[test]
+fn the_few_go_on_only_by_force_if_all_of_them_have_lost_the_last_release() {
+    let before_the_release = JobState { release: None, ..record().state };
+    for copy in [None, Some(before_the_release)] {
+        let mut stage = leading(3);
+        stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+        [W0, W1].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+        [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+        stage.greet_as(RESTARTED, "w0", remembering(copy, None), listing_two(Voter::default()));
+        stage.report_roll_call(&[RESTARTED], answered());
+        (0..3).for_each(|_| stage.answer_polls(&[RESTARTED]));
+        assert!(!stage.status().leads);
+        let blocked = stage.status().next.and_then(|next| next.blocked);
+        assert!(blocked.as_ref().is_some_and(|line| line.contains("keep --force")), "{blocked:?}");
+
+        stage.say(LinkId(31), &change(&[], &[], true));
+        stage.answer_polls(&[RESTARTED]);
+        assert!(stage.status().leads);
+    }
+}
+
+#[test]
+fn the_few_go_on_after_a_power_cut_that_has_left_one_of_them_its_folder() {
+    let mut stage = Stage::start(config(5), Some(record_of(5)), AnyLedger { is_shared: false });
+    (0..3).for_each(|number| come_as_before(&mut stage, number, Vec::new()));
+    stage.answer_polls(&[W0, W1, W2]);
+    stage.say(OPERATOR, &change(&[], &["w2", "w3", "w4"], false));
+    [W0, W1, W2].into_iter().for_each(|link| stage.say(link, &stage.having_saved(link)));
+    let copy = JobState { roster: stage.roster_of(W0), ..record_of(5).state };
+    [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+    let few = [RESTARTED, LinkId(22)];
+    stage.greet_as(few[0], "w0", remembering(Some(copy), None), listing_two(Voter::default()));
+    stage.greet_as(few[1], "w1", WORKER, listing_two(Voter::default()));
+    stage.report_roll_call(&few, answered());
+    stage.answer_polls(&few);
+    assert!(stage.status().leads);
 }
 
 #[test]

@@ -159,8 +159,9 @@ impl Master {
                 if let Some(voided) = voter.voided {
                     self.take_void(now, voided, out);
                 }
-                let mut votes =
-                    Votes { brought_run: remembered.map(|it| it.roster.run), ..Votes::of(&voter) };
+                let (brought_run, brought_progress) =
+                    remembered.map(|it| (it.roster.run, it.progress())).unzip();
+                let mut votes = Votes { brought_run, brought_progress, ..Votes::of(&voter) };
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;

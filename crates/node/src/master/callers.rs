@@ -96,6 +96,8 @@ pub struct Votes {
     pub knows_other_masters: bool,
     /// The run that its folder was of as it came, or that an operator has since said to go on with.
     pub brought_run: Option<RunId>,
+    /// How far its copy of the record had got as it came.
+    pub brought_progress: Option<Progress>,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,
     /// The last process to vote under its name may have had another folder, and so may still run.

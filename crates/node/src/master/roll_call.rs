@@ -179,7 +179,15 @@ impl Master {
         let heard = self.workers.values().filter(|slot| slot.rights.is_voter && slot.is_live(now)).count();
         self.witness() == Witness::Workers
             && heard * 2 < self.electorate.voters().len()
-            && !self.record.is_minority_confirmed()
+            && !(self.record.is_minority_confirmed() && self.one_of_the_few_remembers(now))
+    }
+
+    /// Only their copies would show that the rest have been added back at another master. One that was welcomed has
+    /// been told the record by this one.
+    fn one_of_the_few_remembers(&self, now: Time) -> bool {
+        let progress = self.record.state.progress();
+        let mut few = self.workers.values().filter(|slot| slot.rights.is_required && slot.is_live(now));
+        few.any(|slot| slot.told.welcome || slot.votes.brought_progress == Some(progress))
     }
 
     pub(super) fn master_ahead(&self, now: Time) -> Option<(String, Time)> {
