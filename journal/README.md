@@ -20,7 +20,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Why lanes bend the statistics](lanes-and-statistics.md): where `ring` differs from chance
 - [Seats to workers](seats-to-workers.md): what a change of membership moves
 - [The structured cover](the-structured-cover.md): the published scheme, with whole samples
-- [Few workers: keepsakes](few-workers.md): an economy for small jobs, since removed
+- [Few workers: keepsakes](few-workers.md): an economy for small jobs, now kept only for heavy samples
 - [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
 - [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait
@@ -112,7 +112,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Bugs
 
-One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+One entry for each bug: who found it, how it showed, what caused it, how it was fixed, and which test shows it. Later finds in the same place follow in the same entry.
+*The review of 0.1.0* was a search for that version's bugs on real processes, before any was fixed.
 A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bug. Tests have replaced those, and the history of `tests/bugs/` has them.
 
 - [Open bugs](open-bugs.md): the cause of each known issue
@@ -140,6 +141,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
 - [A state was refused after a thread's whole pass](bug-a-threads-pass-was-refused.md)
+- [A thread that fetched ahead crashed at a pass's end](bug-a-thread-read-freed-gradients.md)
 - [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
 - [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
