@@ -34,6 +34,14 @@ more than twice as long. So urgent fetches waited over 20 s, in part for the tur
 With that alone the seed passes at 5f73be9b. It had since drifted, and passed anyway. The tail is hardly thinner: with the limit at a tenth of a pass, 45 of 300 such jobs fail where 52 did, and at an eighth, 4 of 120 where 3 did.
 To count as urgent every fetch that a read waits for, beyond two a worker, was tried first. The seed then failed at another read, and that was dropped.
 
+## A relay that had lost its sender
+
+Seed 90015653, found by a sweep, is still open. A reset parted one of two relays from the only sender for 4.6 s. Meanwhile it ended every fetch at once, and its weight in the cap fell to an eighth of the other's.
+It wins that back by 1% in 100 ms, which takes 21 s. But it owed the fewest answers, so all four workers had their urgent fetches there when the sender returned.
+The last of those waited behind the others at 43 to 80 kbit/s, of a cap of 364. The wipe has no part in it.
+
+To give a relay its weight back when a sender returns would take a new message, or a change to how the cap is divided, for a wait that ends by itself. Neither has been tried.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.
@@ -43,9 +51,9 @@ Now the sender counts who has asked. From the second round of parity on, it adds
 nothing where fewer than eight have asked, as under `ring`. More rounds of parity would have made a worker that multicast does not reach wait longer.
 The test is `a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers`, in `wire/src/repair/tests.rs`.
 
-## Two mistakes of the judges
+## Three mistakes of the judges
 
-Both were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
+All were found by a sweep, and their seeds are tests in `crates/sim/tests/seeds.rs`.
 
 Seed 1081000293 was called stuck, and was only slow. Its cap of 350 bit/s was chosen for a corpus of one sample, of 29 bytes. The rest of an epoch gave that sample to each of 17 workers, at 166 bytes a fetch, and their pings took half of the link.
 That is 129 s with nothing lost, against a deadline of 120. The allowance for such repeats left out a rest that was released early, and all but the samples' own bytes.
@@ -53,6 +61,10 @@ It now covers both, at the 100 bytes a sample that the cap is chosen by. In retu
 
 In seed 8081006229 a worker was said to revoke a lease too soon. The members had changed, and all its ranks had asked for the same epoch again, which is to ask for another slice. The judge knew that, and looked away for as long as the members differed.
 When they changed back, it demanded the old lease again. It now demands a lease at all times until every rank has asked, and not afterwards.
+
+In seed 590002280 a worker was said to ask for an epoch of its own accord. A launch began on emptied machines while the master with the job's record was cut off, and released epoch 17 as serial 1.
+Then both workers were wiped again and came to that other master, which had epoch 16 as serial 5, and won. The trainers still held 17, among the same members, so their worker asked for it again, as it should.
+They had told it so before its first directive, and the judge forgot that as soon as the directive named a launch. It now does so at a process's first roster only if the launch overrules that release.
 
 ## A deadline that the link could not meet
 
