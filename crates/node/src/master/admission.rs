@@ -147,7 +147,7 @@ impl Master {
                 let knows_the_job = remembered.is_some();
                 let copy = remembered.as_ref().map(|state| self.examine(state, seal, &voter));
                 self.observe_proven_term(now, copy.as_ref().map_or(0, |copy| copy.proven_term));
-                self.observe_term(now, term_seen);
+                self.observe_term_seen_by(now, &name, term_seen);
                 // It would refuse every order.
                 if term_seen > self.election.highest_term() {
                     return self.hang_up(now, link, out);
@@ -159,8 +159,9 @@ impl Master {
                 if let Some(voided) = voter.voided {
                     self.take_void(now, voided, out);
                 }
-                let mut votes =
-                    Votes { brought_run: remembered.map(|it| it.roster.run), ..Votes::of(&voter) };
+                let (brought_run, brought_progress) =
+                    remembered.map(|it| (it.roster.run, it.progress())).unzip();
+                let mut votes = Votes { brought_run, brought_progress, ..Votes::of(&voter) };
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;
