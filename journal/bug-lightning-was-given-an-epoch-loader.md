@@ -16,4 +16,5 @@ If the Trainer's count would end the epoch too soon, or the run an epoch short, 
 ## Still open
 
 After `should_stop`, Lightning counts the epoch as done and loads no loader's state, so the rest is missed, as with any DataLoader.
-Its total of batches is then short, but so is that of a run whose batch size or `limit_train_batches` has changed, which must not be refused. No fix has been tried.
+Its total of batches is then short, but so is that of a run whose batch size or `limit_train_batches` has changed, which must not be refused.
+The loader gets no state, so it could not find the rest even if it knew: the count of batches names samples only for the saved batch size and machines, which the checkpoint lacks. No fix has been tried.

@@ -14,7 +14,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
-| `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | The same call may be for a schedule, which needs a whole epoch's length. [To tell them by the source made replicas part](bug-a-last-step-never-came.md). |
+| `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | A loop that counts on from its checkpoint [makes the same calls](bug-a-last-step-never-came.md#no-plain-rule-serves-both), and needs a whole epoch's length. To tell them by the source made replicas part. |
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). |
 | `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |

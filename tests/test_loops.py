@@ -1006,6 +1006,29 @@ def test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length(dataset):
     expect_a_last_step(dataset, by_its_index)
 
 
+def test_a_resumed_loop_may_count_on_from_its_own_checkpoint_to_the_loaders_length(dataset):
+    saved = [4]
+
+    def counting_on(loader, train):
+        for i, batch in enumerate(loader, saved.pop() if saved else 0):
+            train(batch, i + 1 == len(loader))
+
+    expect_a_last_step(dataset, counting_on)
+
+
+def test_gradients_that_a_resumed_pass_has_left_get_the_next_epochs_step(dataset):
+    loop = Loop(EpochLoader(DataLoader(dataset, BATCH)))
+    for batch in islice(loop.loader, 4):
+        plain(loop, batch, 0)
+    loop.loader.load_state_dict(loop.loader.state_dict())
+    for _ in range(loop.loader.next_epoch, EPOCHS):
+        for i, batch in enumerate(loop.loader):
+            loop.loss(batch).backward()
+            if (i + 1) % 4 == 0 or i + 1 == len(loop.loader):
+                loop.step()
+    assert len(loop.trained) == EPOCHS * SAMPLES
+
+
 def test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step(dataset):
     loader, ends = resumed_with_waiting_batches(dataset), []
     for epoch in range(loader.next_epoch, EPOCHS):
