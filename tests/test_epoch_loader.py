@@ -1050,6 +1050,40 @@ def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightning_may_validate_on_the_training_loader(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data, results = make_trainer(), make_module(), make_data(), None
+    trainer.fit(module, data)
+    with suppress(AttributeError):
+        results = trainer.validate(module, data.train_dataloader(), verbose=False)
+    assert results is not None
+
+
+def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+    for batch_size in (8, 4):
+        accelerator.free_memory()
+        prepare(accelerator, DataLoader(open_dataset(), batch_size))
+    accelerator.save_state(tmp_path / "saved")
+    assert len(list(tmp_path.glob("saved/custom_checkpoint_*"))) == 1
+
+
+@pytest.mark.parametrize(("bad", "last", "keeps"), [(11, 12, False), (0, 6, True), (1, 2, True)])
+def test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher(open_dataset, bad, last, keeps):
+    loader, loop, labels = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), []
+    for number, batch in enumerate(fetch_ahead(copies(loader), 1)):
+        labels += [batch["x"]] * keeps
+        if number != bad:
+            loop.train(batch)
+        if number == last:
+            assert samples_before(loader) == min(8 * (last + 1), 101)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_a_trainer_that_saves_no_checkpoint_may_wrap_its_loader(open_dataset, order, tmp_path):
     from transformers import TrainingArguments
 
