@@ -217,9 +217,10 @@ class ReadChecks:
         """Whether there has been more than a peek. In a short epoch only an optimizer's step can tell."""
         return (self._samples_read if has_stepped else self._is_past_peeking).get().at(generation) > 0
 
-    def is_all_but_a_dropped_batch(self, consumed: int, length: int) -> bool:
+    def dropped_samples(self, length: int) -> int:
+        """How many `drop_last` leaves out of a pass of this length. 0 before its last batch."""
         turn = self._current_turn()
-        return turn is not None and turn.length == length and 0 < turn.in_full_batches <= consumed
+        return length - turn.in_full_batches if turn and turn.length == length and turn.in_full_batches else 0
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises if a loader shuffles, since a count then does not say which samples remain."""

@@ -259,9 +259,8 @@ class Dataset(WorkerDataset[T]):
         length = len(self._positions(part))
         if self._checks and consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
-            if self._tail != "uneven" and self._checks.is_all_but_a_dropped_batch(consumed, length - start):
-                consumed = length - start
-        return _state.saved(self._division(part), start, consumed, length)
+        dropped = self._checks.dropped_samples(length - start) if self._checks and consumed else 0
+        return _state.saved(self._division(part), start, consumed, length, dropped)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.

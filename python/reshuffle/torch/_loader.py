@@ -134,7 +134,7 @@ def watch(iterator: Any, on_batch: Callable[[int], None], on_end: Callable[[int]
 def dataset_and_full_batch(iterator: Any) -> tuple[Any, int]:
     """A loader's own dataset, and its batch size if it drops a short last batch, or else 0."""
     batches = iterator._index_sampler
-    drops_last = isinstance(batches, BatchSampler) and batches.drop_last
+    drops_last = type(batches) is BatchSampler and batches.drop_last
     return iterator._dataset, batches.batch_size if drops_last else 0
 
 
