@@ -45,7 +45,7 @@ Behind a wrapper of another length our pass is whole. A resume scales Lightning'
 
 **Cost.** None.
 
-**Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next three.
+**Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next four.
 
 ## The Hugging Face Trainer
 

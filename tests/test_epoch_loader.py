@@ -969,6 +969,26 @@ def test_under_lightning_a_wrapper_may_end_each_epoch_early(stop_and_resume, ord
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper(
+    open_dataset, lightning_parts, tmp_path, length
+):
+    from lightning_modules import Manual
+    from reshuffle.lightning import DataModule
+
+    def fit(epochs, **options):
+        trainer, module = lightning_parts[0](max_epochs=epochs), Manual()
+        data = wrapped(
+            DataModule(DataLoader(open_dataset(), 8)), lambda it: fetch_ahead(it, 2), length, False
+        )
+        trainer.fit(module, data, **options)
+        return trainer, module
+
+    fit(1)[0].save_checkpoint(tmp_path / "last.ckpt")
+    assert fit(2, ckpt_path=tmp_path / "last.ckpt")[1].steps.equal(fit(2)[1].steps)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch(stop_and_resume, order):
     def read(loader):
         return copies(it for it in loader if it["x"].tolist() != order[:8])

@@ -1,5 +1,6 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
+import math
 import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack
@@ -228,10 +229,10 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
     return next(({"reshuffle": it} for it in states if isinstance(it, dict) and it.keys() == names), {})
 
 
-def _with_its_own_index(loop: Any, kwargs: Any, batch: Any, batch_idx: int) -> Any:
+def _with_its_own_index(loop: Any, batches: int, kwargs: Any, batch: Any, batch_idx: int) -> Any:
     """Gives `training_step` a leading batch under the index that it had, at which it took no step."""
     if batch_idx < 0:
-        batch_idx %= loop.trainer.num_training_batches
+        batch_idx %= batches
     return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
 
 
@@ -379,8 +380,10 @@ class _TrainerLoader(EpochLoader):
         trainer, work = self.trainer, step_watch().work()
         if not self.has_trained or trainer.lightning_module.automatic_optimization:
             return False
-        batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
-        is_through = self._pass is not None and batches >= trainer.num_training_batches
+        counts, most = trainer.fit_loop.epoch_loop.batch_progress.state_dict(), trainer.num_training_batches
+        if math.isinf(most) and counts["is_last_batch"]:
+            most = counts["current"]["ready"]
+        is_through = self._pass is not None and counts["current"]["processed"] >= most
         at, epoch = self._position(), self._start.epoch
         has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == epoch
         # One that has taken no step in the whole epoch may change its weights in a way that does not show.
@@ -442,6 +445,8 @@ class _TrainerLoader(EpochLoader):
             may_be_reading = any(isinstance(it, Iterator) for it in loop._combined_loader.flattened)
             return (loop.epoch_loop.restarting or epoch == 0) and not may_be_reading
         is_through = at.is_over or len(self) in self._lengths() or self._loop_epoch == epoch
+        if self._pass and math.isinf(self.trainer.num_training_batches):
+            is_through |= self._readers.has_finished(self._pass)
         return is_through and epoch - 1 in (at.epoch, self._start.epoch)
 
     def _start_pass(self, data_fetcher: Any) -> None:
@@ -488,7 +493,9 @@ class _TrainerLoader(EpochLoader):
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:
             loop.epoch_loop.restarting = True
-            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
+            most = self.trainer.num_training_batches
+            batches = len(self) if math.isinf(most) else int(most)
+            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop, batches)  # type: ignore[method-assign]
             loop.epoch_loop._should_check_val_fx = partial(_is_validation_due, loop.epoch_loop)  # type: ignore[method-assign]
         # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
         # may have had other machines, and has those that reached no step. So set it to where the rest fits.
@@ -496,7 +503,7 @@ class _TrainerLoader(EpochLoader):
         counted = progress.state_dict()["current"]["processed"]
         if loop.epoch_loop.restarting and self._is_regrouped():
             length = min(it or 0 for it in self._lengths())
-            if counted < done:  # it merges batches, and does not only stop early
+            if counted < done or not self.counts_the_same_batches:  # it may merge, and not only stop early
                 done = done * length // len(self)
             if done >= self.trainer.num_training_batches and length < len(self):
                 rest = 0
