@@ -143,10 +143,12 @@ class Soak:
 
     def kill_trainer(self, name):
         trainer = self.trainers.pop(name)
-        trainer.kill()
-        # Its loaders can be stuck writing a batch to it.
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(trainer.pid, signal.SIGKILL)
+        # Starting any process reaps those that have ended, and then their ids may be anybody's.
+        if trainer.is_alive():
+            trainer.kill()
+            # Its loaders can be stuck writing a batch to it.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(trainer.pid, signal.SIGKILL)
         trainer.join()
 
     def masters(self):

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import signal
@@ -107,6 +108,8 @@ def is_running(pid):
 
     It shows as a zombie once its first thread ends, but holds its ports until its last does.
     """
+    if isinstance(pid, Pid) and pid.is_reaped():
+        return False
     try:
         state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
         return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
@@ -119,6 +122,49 @@ def start_time(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
     return None
+
+
+class Pid(int):
+    """The id of the process that has it now. Ids wrap within seconds, so it may soon be another test's."""
+
+    def __init__(self, pid):
+        self._start_time = start_time(pid)
+
+    def is_reaped(self):
+        return self._start_time is None or start_time(self) != self._start_time
+
+    def send_signal(self, number):
+        """Reaches that process, or raises `ProcessLookupError`."""
+        try:
+            handle = os.open(f"/proc/{self}", os.O_DIRECTORY)
+        except FileNotFoundError:
+            raise ProcessLookupError(self) from None
+        try:
+            # The handle stays with whoever had the id before this look.
+            if self.is_reaped():
+                raise ProcessLookupError(self)
+            signal.pidfd_send_signal(handle, number)
+        finally:
+            os.close(handle)
+
+
+def has_ended(child):
+    """Does not reap it, so that its id and that of its group stay its own."""
+    return os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def wait_and_kill_group(leader, timeout_s=math.inf):
+    """The exit code of a child that leads a group. What is left of the group is killed in any case."""
+    deadline = time.monotonic() + timeout_s
+    try:
+        while not has_ended(leader):
+            if time.monotonic() > deadline:
+                raise subprocess.TimeoutExpired(leader.args, timeout_s)
+            time.sleep(0.02)
+    finally:
+        os.killpg(leader.pid, signal.SIGKILL)
+        leader.wait()
+    return leader.returncode
 
 
 class Cluster:
@@ -136,7 +182,7 @@ class Cluster:
         self._up = self._spawn(
             [program, "up", "--corpus", corpus, "--dir", run, "--workers", workers, *flags]
         )
-        self.pid = self._up.pid
+        self.pid = Pid(self._up.pid)
         try:
             wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")
             assert self._up.poll() is None, self.log.read_text()
@@ -144,7 +190,8 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
-        self._start_times = {node["pid"]: start_time(node["pid"]) for node in self.nodes.values()}
+        for node in self.nodes.values():
+            node["pid"] = Pid(node["pid"])
         self.workers = self.named("worker")
 
     def named(self, role):
@@ -177,15 +224,10 @@ class Cluster:
         return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
 
     def is_running(self, name):
-        pid = self.nodes[name]["pid"]
-        return is_running(pid) and start_time(pid) == self._start_times[pid]
+        return is_running(self.nodes[name]["pid"])
 
     def signal(self, name, number):
-        """Not a node that has ended, whose id may be another test's process by now."""
-        pid = self.nodes[name]["pid"]
-        if start_time(pid) != self._start_times[pid]:
-            raise ProcessLookupError(name)
-        os.kill(pid, number)
+        self.nodes[name]["pid"].send_signal(number)
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)
@@ -194,8 +236,7 @@ class Cluster:
     def restart(self, name):
         """Starts a node that was killed."""
         self._restarted.append(self._spawn(self.nodes[name]["argv"]))
-        pid = self.nodes[name]["pid"] = self._restarted[-1].pid
-        self._start_times[pid] = start_time(pid)
+        self.nodes[name]["pid"] = Pid(self._restarted[-1].pid)
 
     def exit_status(self, name):
         """How a restarted node ended: its exit code, or minus the signal. `up` logs those of its own."""

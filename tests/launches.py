@@ -14,20 +14,30 @@ import sys
 from pathlib import Path
 
 import reshuffle
-from cluster import PATIENCE_S, free_port, in_parallel, is_running, wait_until
+from cluster import PATIENCE_S, Pid, free_port, in_parallel, is_running, wait_until
 
 TRAINER = [sys.executable, __file__]
 
 
 def family(pid):
     """A process and its descendants. Torchrun puts each rank in a session of its own."""
+    pid = pid if isinstance(pid, Pid) else Pid(pid)
+    found = [Pid(child) for child in children_of(pid)]
+    # An id may have passed on between the listing and the look at its process.
+    still_listed = children_of(pid)
+    if pid.is_reaped():
+        return []
+    return [pid] + [descendant for child in found if child in still_listed for descendant in family(child)]
+
+
+def children_of(pid):
     children, threads = [], []
     with contextlib.suppress(OSError):
         threads = list(Path(f"/proc/{pid}/task").iterdir())
     for thread in threads:
         with contextlib.suppress(OSError):
-            children += (thread / "children").read_text().split()
-    return [pid] + [descendant for child in children for descendant in family(int(child))]
+            children += map(int, (thread / "children").read_text().split())
+    return children
 
 
 class Machine:
@@ -87,7 +97,7 @@ class Machine:
         pids = self.processes()
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
+                pid.send_signal(number)
         return pids
 
     def cut_power(self):

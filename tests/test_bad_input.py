@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from cluster import PATIENCE_S, Cluster, assert_whole, is_running, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, Pid, assert_whole, is_running, wait_until, write_corpus
 
 
 def assert_refused(arguments, *words):
@@ -181,7 +181,7 @@ def test_up_leaves_no_node_behind(up, number):
     cluster = up(3, "--senders", 2, "--relays", 2)
     cluster.epoch(0)
     cluster.signal("w1", signal.SIGSTOP)
-    os.kill(cluster.pid, number)
+    cluster.pid.send_signal(number)
     wait_until(lambda: not any(is_running(node["pid"]) for node in cluster.nodes.values()), "all have ended")
 
 
@@ -195,9 +195,10 @@ def test_up_under_nohup_outlives_its_terminal(start, corpus, tmp_path):
             job.send_signal(signal.SIGHUP)
             job.stderr.close()
             # `up` tells of each death, to nobody. It must be there to see the second.
-            for node in json.loads((run / "cluster.json").read_text())["nodes"][-2:]:
-                os.kill(node["pid"], signal.SIGKILL)
-                wait_until(lambda node=node: not os.path.exists(f"/proc/{node['pid']}"), "it is reaped")
+            nodes = json.loads((run / "cluster.json").read_text())["nodes"][-2:]
+            for pid in [Pid(node["pid"]) for node in nodes]:
+                pid.send_signal(signal.SIGKILL)
+                wait_until(pid.is_reaped, "it is reaped")
                 status = subprocess.check_output(["reshuffle", "status", run, "--json"], timeout=PATIENCE_S)
                 assert json.loads(status)["next"], "the master no longer answers"
             assert job.poll() is None

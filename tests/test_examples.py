@@ -52,7 +52,7 @@ class Training:
         if agent.poll() is None:
             for pid in family(agent.pid):
                 with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
+                    pid.send_signal(signal.SIGKILL)
             agent.wait()
         self.agents.remove(agent)
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import re
 import shutil
 import signal
@@ -176,11 +175,11 @@ def test_a_trial_does_not_slip_in_as_etcd_comes_back(site, corpus, etcd):
     [trial] = site.launch("c", "--etcd", etcd.url)
     trial.await_line("waiting for etcd")
     master = job[0].nodes()["master"]
-    os.kill(master, signal.SIGSTOP)
+    master.send_signal(signal.SIGSTOP)
     etcd.process.send_signal(signal.SIGCONT)
     time.sleep(2)  # the trial looks several times
     trial.cut_power()
-    os.kill(master, signal.SIGCONT)
+    master.send_signal(signal.SIGCONT)
     train(job, 1, corpus)
     assert "this machine is" not in trial.log.read_text()
 
@@ -188,7 +187,7 @@ def test_a_trial_does_not_slip_in_as_etcd_comes_back(site, corpus, etcd):
 def test_a_trial_does_not_stop_a_job_that_has_no_leader_just_then(site, corpus, etcd):
     train(job := site.launch("ab", "--etcd", etcd.url), 0, corpus)
     site.new_port()
-    os.kill(job[0].nodes()["master"], signal.SIGSTOP)
+    job[0].nodes()["master"].send_signal(signal.SIGSTOP)
     wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
     [trial] = site.launch("c", "--etcd", etcd.url, "--launch-timeout", "20s", command=["true"])
     assert trial.exit_code() == 2
@@ -330,7 +329,7 @@ def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_
     head, _, left = job = site.launch("abc", *flags)
     train(job, 0, corpus)
     left.cut_power()
-    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    head.nodes()["master"].send_signal(signal.SIGSTOP)
     wait_until(lambda: not etcd.value("/leader"), "its lease has run out")
     site.new_port()
     experiment = site.launch("c", *flags, "--seed", 7, "--launch-timeout", "10s", command=["true"])
@@ -480,7 +479,7 @@ def test_a_newcomer_that_was_removed_leaves_and_may_come_again(site, corpus):
 def test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted(site, corpus):
     machines, _, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
     for machine in machines[:2]:
-        os.kill(machine.nodes()["master"], signal.SIGKILL)
+        machine.nodes()["master"].send_signal(signal.SIGKILL)
     machines[1].process.send_signal(signal.SIGCONT)
     time.sleep(15)
     assert "w3" not in members_at(masters)
@@ -490,7 +489,7 @@ def test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out(
     machines, start, masters = start_with_room_for_a_fourth(site, corpus, 1)
     workers = [machine.nodes()["worker"] for machine in machines[1:]]
     for worker in workers:
-        os.kill(worker, signal.SIGSTOP)
+        worker.send_signal(signal.SIGSTOP)
     start()
     wait_until(lambda: "w3" in members_at(masters), "the newcomer is listed")
     removal = subprocess.Popen(["reshuffle", "members", masters, "remove", "w3"])
@@ -498,7 +497,7 @@ def test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out(
         lambda: removal.poll() is not None or "w3" not in members_at(masters), "the master has the removal"
     )
     for worker in workers:
-        os.kill(worker, signal.SIGCONT)
+        worker.send_signal(signal.SIGCONT)
     is_confirmed = removal.wait() == 0
     time.sleep(4)  # `run` looks every second
     assert not (is_confirmed and "w3" in members_at(masters))
@@ -669,7 +668,7 @@ def test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_mas
     hosts = request.getfixturevalue(hosts)
     head, *moved = first = hosts.launch("abc", "--masters", 3, "--senders", 3)
     train(first, 0, corpus)
-    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    head.nodes()["master"].send_signal(signal.SIGSTOP)
     for machine in moved:
         machine.cut_power()
     request.getfixturevalue("site").new_port()
@@ -681,7 +680,7 @@ def test_a_master_that_may_be_restarting_does_not_pass_for_a_lost_head(site, cor
     head, *moved = first = site.launch("abc", "--masters", 3, "--senders", 3)
     train(first, 0, corpus)
     head.process.send_signal(signal.SIGSTOP)
-    os.kill(head.nodes()["master"], signal.SIGKILL)
+    head.nodes()["master"].send_signal(signal.SIGKILL)
     for machine in moved:
         machine.cut_power()
     site.new_port()
@@ -693,7 +692,7 @@ def test_a_master_that_may_be_restarting_does_not_pass_for_a_lost_head(site, cor
 def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):
     head, _, *moved = first = site.launch("abcd", "--masters", 2, "--senders", 2)
     train(first, 0, corpus)
-    os.kill(head.nodes()["master"], signal.SIGSTOP)
+    head.nodes()["master"].send_signal(signal.SIGSTOP)
     for machine in moved:
         machine.cut_power()
     site.new_port()

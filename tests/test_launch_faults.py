@@ -76,9 +76,9 @@ def test_a_command_that_fails_at_once_leaves_nobody_waiting(site, corpus):
     others = [start("a", 0), start("b", 1)]
     failing = start("c", 2, command=["./no-such-script"])
     master = wait_until(lambda: others[0].nodes().get("master"), "the master runs")
-    os.kill(master, signal.SIGSTOP)
+    master.send_signal(signal.SIGSTOP)
     time.sleep(1)
-    os.kill(master, signal.SIGCONT)
+    master.send_signal(signal.SIGCONT)
     assert failing.exit_code() == 127
     for machine in others:
         machine.tell(0)
@@ -245,12 +245,12 @@ def test_the_command_of_a_machine_that_comes_back_starts_once_that_is_a_member(s
     machines.pop().cut_power()
     wait_until(lambda: members(machines[0]) == ["w0", "w1"], "it is evicted")
     master = machines[0].nodes()["master"]
-    os.kill(master, signal.SIGSTOP)
+    master.send_signal(signal.SIGSTOP)
     again = start("c")
     again.await_line("this machine is")
     time.sleep(1)
     assert "keep-command" not in again.nodes()
-    os.kill(master, signal.SIGCONT)
+    master.send_signal(signal.SIGCONT)
     wait_until(lambda: "keep-command" in again.nodes(), "the command runs")
     train([*machines, again], "1 w0 w1 w2", corpus)
 
@@ -346,7 +346,7 @@ def test_a_trial_on_the_lost_heads_machine_waits_for_the_launch_that_went_on(sit
 def test_a_launch_whose_only_sender_or_relay_stands_still_ends(site, corpus, role):
     machines = site.launch("ab", "--transport", "relay", "--spare", 0, "--launch-timeout", "15s")
     train(machines, 0, corpus)
-    os.kill(machines[0].nodes()[role], signal.SIGSTOP)
+    machines[0].nodes()[role].send_signal(signal.SIGSTOP)
     for machine in machines:
         machine.tell(7)
     assert_refused_by_all(machines, f"no {role} answers")
@@ -361,7 +361,7 @@ def test_nobody_waits_for_ever_for_a_command_that_ends_while_its_parent_is_pause
 ):
     head, other = site.launch("ab", "--launch-timeout", "15s")
     train([head, other], 0, corpus)
-    os.kill(other.nodes()["keep-command"] if paused == "keeper" else other.process.pid, signal.SIGSTOP)
+    (other.nodes()["keep-command"] if paused == "keeper" else other.process).send_signal(signal.SIGSTOP)
     train([head, other], 1, corpus)
     other.tell("exit 0")
     head.tell(2)
@@ -395,7 +395,7 @@ def test_a_launch_ends_if_a_worker_hears_the_master_and_gets_no_samples(network,
     machines = network.launch("abc", *flags)
     train(machines, 0, corpus)
     # The second master takes over, and the sender and the relay stay on the first machine.
-    os.kill(machines[0].nodes()["master"], signal.SIGSTOP)
+    machines[0].nodes()["master"].send_signal(signal.SIGSTOP)
     network.sh("c", "ip route add blackhole 10.9.0.1")
     network.sh("a", "ip route add blackhole 10.9.0.3")
     for machine in machines:
@@ -425,7 +425,7 @@ def test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_ba
 def test_a_machine_whose_worker_stands_still_ends_though_no_other_waits_for_it(site, corpus, hosts):
     *others, stuck = machines = site.launch(hosts, "--launch-timeout", "15s")
     train(machines, 0, corpus)
-    os.kill(stuck.nodes()["worker"], signal.SIGSTOP)
+    stuck.nodes()["worker"].send_signal(signal.SIGSTOP)
     stuck.tell(0)
     for machine in others:
         machine.tell("exit 0")

@@ -1,14 +1,13 @@
 """Each open bug still shows, and the README tells of it. See tests/bugs/README.md."""
 
-import contextlib
 import os
 import re
-import signal
 import subprocess
 
 import pytest
 
 import open_bugs
+from cluster import wait_and_kill_group
 
 BUGS = open_bugs.listed()
 LIMIT_S = 420
@@ -41,11 +40,8 @@ def run(argv, log):
             start_new_session=True,
         )
     try:
-        process.wait(LIMIT_S)
+        wait_and_kill_group(process, LIMIT_S)
     finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
         print((printed := log.read_text(errors="replace"))[-20_000:])
     return process.returncode, printed
 

@@ -1,8 +1,6 @@
 """Ray Train on a real cluster of several Ray nodes, which starts and restarts ours."""
 
-import contextlib
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -14,7 +12,7 @@ import pytest
 
 import reshuffle
 import reshuffle.ray
-from cluster import PATIENCE_S, free_port, wait_until
+from cluster import PATIENCE_S, free_port, wait_and_kill_group, wait_until
 from reshuffle._launch import MachineLaunch
 from run_on_ray import CHECKPOINT_AFTER, EPOCHS, LOST_STEPS
 from training_record import assert_each_once, take_record
@@ -43,12 +41,8 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
             "GLOO_SOCKET_IFNAME": "lo",
         }
         argv = [sys.executable, TESTS / "run_on_ray.py", digits, tmp_path]
-        with subprocess.Popen(argv, env=os.environ | variables, start_new_session=True) as driver:
-            try:
-                assert driver.wait() == 0
-            finally:
-                with contextlib.suppress(ProcessLookupError):
-                    os.killpg(driver.pid, signal.SIGKILL)
+        driver = subprocess.Popen(argv, env=os.environ | variables, start_new_session=True)
+        assert wait_and_kill_group(driver) == 0
 
     *failed, last = (take_record(tmp_path / f"attempt{number}") for number in range(3))
     assert not (tmp_path / "attempt3").exists()

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import free_port, is_running, start_time, wait_until, write_corpus
+from cluster import free_port, is_running, wait_until, write_corpus
 from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 
@@ -51,14 +51,12 @@ def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits,
     )
     wait_until((tmp_path / "a/run-0/master/job.json").exists, "the master is up")
     nodes = wait_until(lambda: "keep-command" in (found := machines[0].nodes()) and found, "all nodes run")
-    # By the end, the dead master's id may be another test's.
-    started = {pid: start_time(pid) for pid in nodes.values()}
-    assert all(started.values())
-    os.kill(nodes["master"], signal.SIGKILL)
+    assert all(map(is_running, nodes.values()))
+    nodes["master"].send_signal(signal.SIGKILL)
 
     assert [machine.exit_code() for machine in machines] == [0, 0]
     assert float(re.search(r"accuracy ([\d.]+)", machines[0].log.read_text())[1]) > 0.9
-    assert not any(is_running(pid) and start_time(pid) == at for pid, at in started.items())
+    assert not any(map(is_running, nodes.values()))
     assert "a master took over in term 2" in (tmp_path / "report.html").read_text()
     status = machines[0].status()
     assert status["link"]["peers"] is not None
@@ -72,7 +70,7 @@ def test_every_node_that_dies_is_started_again(site, corpus, transport):
     nodes = [pid for machine in machines for role, pid in machine.nodes().items() if role != "keep-command"]
     assert len(nodes) == 5 + (transport == "relay")
     for pid in nodes:
-        os.kill(pid, signal.SIGKILL)
+        pid.send_signal(signal.SIGKILL)
     train(machines, 1, corpus)
     finish(machines)
 
@@ -138,12 +136,12 @@ def test_signals_are_passed_on_and_nothing_is_left_running(site, ending):
     machine.process.send_signal(signal.SIGUSR1)
     machine.await_line("warned")
     processes = family(machine.process.pid)
-    pid, number, code = {
-        "run is asked": (machine.process.pid, signal.SIGTERM, 42),
-        "run is killed": (machine.process.pid, signal.SIGKILL, -9),
+    victim, number, code = {
+        "run is asked": (machine.process, signal.SIGTERM, 42),
+        "run is killed": (machine.process, signal.SIGKILL, -9),
         "the keeper is killed": (machine.nodes()["keep-command"], signal.SIGKILL, 137),
     }[ending]
-    os.kill(pid, number)
+    victim.send_signal(number)
     assert machine.exit_code() == code
     if ending == "run is killed":
         await_end(processes)
@@ -159,13 +157,13 @@ def test_the_command_gets_a_signal_once_whoever_else_is_sent_it(site, on_termina
     session = {"prefix": [*prefix, "--ctty"], "stdin": terminal} if on_terminal else {"prefix": prefix}
     machine = site.start("a", command=[sys.executable, "-c", COUNTS_SIGNALS], **session)
     machine.await_line("ready")
-    run, nodes = machine.process.pid, machine.nodes()
+    run, nodes = machine.processes()[0], machine.nodes()
     senders = [
         ("SIGUSR1", lambda: machine.signal_all(signal.SIGUSR1)),  # as Slurm does
         ("SIGINT", lambda: os.killpg(run, signal.SIGINT)),
         (
             "SIGUSR1",
-            lambda: [os.kill(pid, signal.SIGUSR1) for pid in (run, *nodes.values())],
+            lambda: [pid.send_signal(signal.SIGUSR1) for pid in (run, *nodes.values())],
         ),  # as pkill does
     ]
     if on_terminal:
@@ -178,7 +176,7 @@ def test_the_command_gets_a_signal_once_whoever_else_is_sent_it(site, on_termina
         send()
         wait_until(lambda count=count: len(got()) > 2 * count, "the signal has come")
         # This one comes after any second copy.
-        os.kill(run, signal.SIGUSR2)
+        run.send_signal(signal.SIGUSR2)
         wait_until(lambda count=count: got().count("SIGUSR2") > count, "the next signal has come")
         assert got()[2 * count :] == [name, "SIGUSR2"]
     assert machine.nodes() == nodes
@@ -206,7 +204,7 @@ def test_the_masters_machine_serves_the_others_after_its_own_command_has_ended(s
     # Only the master and the sender can bring these samples back.
     worker = other.nodes()["worker"]
     (other.dir / "run-0/worker/reshuffle.data").unlink()
-    os.kill(worker, signal.SIGKILL)
+    worker.send_signal(signal.SIGKILL)
     await_end([worker])
     other.tell(0)
     assert all(corpus[key].hex() == sample for key, sample in other.answer()["samples"])
@@ -641,7 +639,7 @@ def test_a_folder_that_is_deleted_under_a_launch_serves_it_and_the_next(site, co
         shutil.rmtree(machine.dir, ignore_errors=True)
         for role, pid in machine.nodes().items():
             if role != "keep-command":
-                os.kill(pid, signal.SIGKILL)
+                pid.send_signal(signal.SIGKILL)
     train(machines, 1, corpus)
     finish(machines)
     assert train(site.launch("ba"), 2, corpus) == ["w1", "w0"]
@@ -664,9 +662,9 @@ def test_killing_the_program_by_its_name_leaves_nothing(site):
     processes = family(machine.process.pid)
     named = [pid for pid in processes if Path(f"/proc/{pid}/comm").read_text() == "reshuffle\n"]
     for pid in named:
-        os.kill(pid, signal.SIGSTOP)
+        pid.send_signal(signal.SIGSTOP)
     for pid in reversed(named):
-        os.kill(pid, signal.SIGKILL)
+        pid.send_signal(signal.SIGKILL)
     await_end(processes)
 
 
@@ -683,12 +681,12 @@ def test_a_signal_that_a_slow_keeper_is_sent_too_still_reaches_the_command(site)
     machine = site.start("a", command=[sys.executable, "-c", COUNTS_SIGNALS])
     machine.await_line("ready")
     keeper = machine.nodes()["keep-command"]
-    os.kill(keeper, signal.SIGSTOP)
+    keeper.send_signal(signal.SIGSTOP)
     wait_until(lambda: ") T " in Path(f"/proc/{keeper}/stat").read_text(), "the keeper has stopped")
-    for pid in (keeper, machine.process.pid):
-        os.kill(pid, signal.SIGUSR1)
+    for process in (keeper, machine.process):
+        process.send_signal(signal.SIGUSR1)
     time.sleep(0.5)
-    os.kill(keeper, signal.SIGCONT)
+    keeper.send_signal(signal.SIGCONT)
     machine.await_line("got SIGUSR1")
 
 
@@ -716,7 +714,7 @@ def test_a_containers_first_process_obeys_a_signal_while_it_waits_for_the_others
     container = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
     machine = site.start("a", prefix=container, NNODES=2, NODE_RANK=0)
     machine.await_line("waiting for")
-    os.kill(family(machine.process.pid)[1], signal.SIGTERM)
+    family(machine.process.pid)[1].send_signal(signal.SIGTERM)
     assert machine.exit_code() == 143
 
 
@@ -733,9 +731,9 @@ def test_machines_that_share_a_folder_which_locks_do_not_guard_are_told(site, tm
 def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
     machines = site.launch("abc", "--masters", 2, "--report", "report.html")
     first = wait_until(lambda: machines[0].nodes().get("master"), "the first master runs")
-    os.kill(first, signal.SIGSTOP)
+    first.send_signal(signal.SIGSTOP)
     train(machines, 0, corpus)
-    os.kill(first, signal.SIGCONT)
+    first.send_signal(signal.SIGCONT)
     train(machines, 1, corpus)
     finish(machines)
     assert "No epoch has been released" not in (tmp_path / "report.html").read_text()

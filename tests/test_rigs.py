@@ -1,0 +1,56 @@
+"""The tests' own tools cannot harm another test."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, wait_and_kill_group
+from launches import await_end, family
+
+GIVES_AN_ID_TWICE = """
+import contextlib, pathlib, signal, subprocess, time
+from cluster import Pid, is_running
+from launches import family
+
+first = subprocess.Popen(["sleep", "inf"])
+pid = Pid(first.pid)
+pid.send_signal(signal.SIGKILL)
+assert first.wait() == -signal.SIGKILL
+time.sleep(0.05)  # start times are in hundredths of a second
+pathlib.Path("/proc/sys/kernel/ns_last_pid").write_text(str(pid - 1))
+stranger = subprocess.Popen(["sleep", "inf"])
+assert stranger.pid == pid
+
+assert not is_running(pid) and family(pid) == []
+with contextlib.suppress(ProcessLookupError):
+    pid.send_signal(signal.SIGKILL)
+stranger.terminate()
+assert stranger.wait() == -signal.SIGTERM
+"""
+
+
+def test_a_signal_misses_the_next_process_to_have_the_id():
+    container = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+    argv = [*container, sys.executable, "-c", GIVES_AN_ID_TWICE]
+    subprocess.run(argv, cwd=Path(__file__).parent, check=True, timeout=PATIENCE_S)
+
+
+def test_a_group_is_killed_whether_its_leader_ends_or_not():
+    def start():
+        argv = ["sh", "-c", "sleep 600 & echo; read _; exit 3"]
+        leader = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+        leader.stdout.readline()
+        return leader
+
+    with start() as leader:
+        _, orphan = family(leader.pid)
+        leader.stdin.close()
+        assert wait_and_kill_group(leader) == 3
+        await_end([orphan])
+    with start() as leader:
+        with pytest.raises(subprocess.TimeoutExpired):
+            wait_and_kill_group(leader, 0)
+        assert leader.returncode == -signal.SIGKILL
