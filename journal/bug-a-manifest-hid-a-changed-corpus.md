@@ -7,7 +7,7 @@
 **Fix.** Whenever a job resumes, each machine with a sender lists the corpus and holds the manifest's files to it. A file that is gone or has another size is refused at once. One with other times is hashed,
 and noted in the cache if its samples are the same, so a copy is accepted and is read once. Files that the manifest does not name are passed over, unless the corpus has moved. This replaces the last fix's indexing.
 
-**Cost.** A listing at each resume. A copy with new times is hashed at its first resume, unless the manifest was made of that copy. A new job reads no more than before.
+**Cost.** A listing at each resume. A copy with new times is hashed at its first resume, unless the manifest was made of that copy. A new job was not checked until [later](bug-a-new-job-never-looked-at-its-corpus.md).
 With `--senders 0` the corpus may be out of the launch's reach, and the manifest is the user's word.
 
 **Test.** `test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files` in `tests/test_run.py`.

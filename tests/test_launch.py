@@ -292,6 +292,15 @@ def assert_the_next_experiment_runs(site, hosts, *flags):
     assert [machine.exit_code() for machine in machines] == [0] * len(hosts)
 
 
+def test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray(site, corpus, etcd, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    flags = ("--etcd", etcd.url, "--manifest", "manifest")
+    train(machines := site.launch("a", *flags), 0, corpus)
+    finish(machines)
+    (tmp_path / "corpus/stray").write_bytes(b"stray")
+    train(site.launch("b", *flags), 1, corpus)
+
+
 def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stopped_first(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--masters", 2, "--senders", 2]
     train(job := site.launch("ab", *flags), 0, corpus)

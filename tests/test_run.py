@@ -581,6 +581,32 @@ def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus
     assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
 
 
+@pytest.mark.parametrize(("host", "flags"), [("b", ()), ("a", ("--seed", 1)), ("a", ("--new-job",))])
+def test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest(site, corpus, tmp_path, host, flags):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    assert_refused_by_all([site.start(host, "--manifest", "manifest", *flags, command=["true"])], "was added")
+    train([site.start("a", "--manifest", "manifest")], 0, corpus)
+
+
+def test_a_new_job_is_not_given_the_rows_that_were_staged_for_its_manifest(site, tmp_path):
+    (tmp_path / "corpus").mkdir()
+    (shard := tmp_path / "corpus/0.jsonl").write_text('{"text": "old"}\n' * 20)
+    index = ["reshuffle", "index", "corpus", "--manifest", "manifest", "--staging", "staged"]
+    subprocess.run(index, cwd=tmp_path, check=True)
+    shard.write_text('{"text": "new"}\n' * 20)
+    machine = site.start("a", "--manifest", "manifest", "--staging", "staged", command=["true"])
+    assert_refused_by_all([machine], "0.jsonl changed")
+
+
+def test_a_new_job_with_a_manifest_only_lists_files_that_its_senders_will_check(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    # To hash it would be to refuse it.
+    (tmp_path / "corpus" / min(corpus)).write_bytes(bytes(len(corpus[min(corpus)])))
+    assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
+
+
 def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)

@@ -66,10 +66,18 @@ pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> 
     Ok(())
 }
 
-/// Holds the corpus to a manifest that the user has named.
-pub fn check_files(corpus: &CorpusSpec, given: &Manifest, strays: Strays) -> Result<(), CorpusError> {
-    let notes = corpus.default_manifest_path().with_added_extension("given");
-    with_progress(|progress| reshuffle_corpus::check_files(&corpus.location, given, strays, &notes, progress))
+/// Holds the corpus to a manifest that the user has named. Senders hash all that they read, so a listing is enough
+/// unless something `has_copies` of the samples.
+pub fn check_files(
+    corpus: &CorpusSpec,
+    given: &Manifest,
+    strays: Strays,
+    has_copies: bool,
+) -> Result<(), CorpusError> {
+    let notes = has_copies.then(|| corpus.default_manifest_path().with_added_extension("given"));
+    with_progress(|progress| {
+        reshuffle_corpus::check_files(&corpus.location, given, strays, notes.as_deref(), progress)
+    })
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other

@@ -416,7 +416,7 @@ impl Launch {
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_corpus_on_resume(&corpus, &manifest, earlier_jobs)?;
+                self.check_corpus(&corpus, &manifest, earlier_jobs)?;
                 indexing::stage(&corpus, &manifest)?;
             }
             manifest
@@ -447,33 +447,27 @@ impl Launch {
         Ok(manifest)
     }
 
-    /// A job that resumes may never read its corpus, and so would pass its samples off as those of any other.
-    fn check_corpus_on_resume(
-        &self,
-        corpus: &CorpusSpec,
-        given: &Manifest,
-        earlier_jobs: &[EarlierJob],
-    ) -> Result<()> {
+    /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
+    fn check_corpus(&self, corpus: &CorpusSpec, given: &Manifest, earlier_jobs: &[EarlierJob]) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        if resumed.is_empty() {
-            return Ok(());
-        }
+        let is_new =
+            resumed.is_empty() && !self.job_in_etcd(given).is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
         let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
         let here = self.request().origin.corpus;
         let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
-        let check = |strays| indexing::check_files(corpus, given, strays);
-        let outcome = match has_moved {
-            true => indexing::outlasting_outages(|| false, || check(Strays::Refuse)),
-            false => check(Strays::Ignore),
-        };
+        let must_be_there = is_new || has_moved;
+        let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
+        let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
+        let check = || indexing::check_files(corpus, given, strays, has_copies);
+        let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
         let is_unmounted = || match &corpus.location {
             Location::Folder(folder) => folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
             _ => false,
         };
         // The workers' disks may hold all that the job needs.
         if let Err(error) = &outcome
-            && !has_moved
+            && !must_be_there
             && (error.is_transient() || is_unmounted())
         {
             let cause = if error.is_transient() {
@@ -493,6 +487,14 @@ impl Launch {
             ),
             error => error.into(),
         })
+    }
+
+    /// What etcd has under the name of this line's job, if it answers. New machines know of the job in no other way.
+    fn job_in_etcd(&self, manifest: &Manifest) -> Option<EarlierJob> {
+        let id = self.args.job.spec(manifest).id();
+        let etcd = self.args.has_etcd().then(|| self.args.etcd_of(id).ok())??;
+        let spec = etcd.at_any_member(Etcd::record).ok()??.state.spec;
+        Some(EarlierJob { job: Job { id: spec.id(), scheme: spec.scheme }, origin: None, machines: 0 })
     }
 
     fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {

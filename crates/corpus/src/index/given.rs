@@ -26,12 +26,13 @@ pub enum Strays {
 }
 
 /// Fails unless the manifest's files still give its samples. Reads only those whose stamps are new, and notes them
-/// beside `notes_path`, if it can, so that a copy of the corpus is read once.
+/// beside `notes_path`, if it can, so that a copy of the corpus is read once. With no such path it reads none, and
+/// goes by their names and sizes.
 pub fn check_files(
     location: &Location,
     manifest: &Manifest,
     strays: Strays,
-    notes_path: &Path,
+    notes_path: Option<&Path>,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
@@ -46,6 +47,7 @@ pub fn check_files(
     let Listing { mut files, listed, .. } = Listing::among(source, selection, &meter, is_seen)?;
     files.retain(counts);
     compare_listing(source, &files, &expected)?;
+    let Some(notes_path) = notes_path else { return Ok(()) };
 
     let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection);
     let context =
