@@ -512,6 +512,20 @@ def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(si
     train(site.launch("ab", "--senders", 0, "--manifest", "manifest"), 0, corpus)
 
 
+def test_a_job_is_kept_though_its_head_was_away_when_the_corpus_moved(site, corpus, tmp_path):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    moved = (tmp_path / "corpus").rename(tmp_path / "moved")
+    train(machines := site.launch("bc", "--corpus", moved), 1, corpus)
+    finish(machines)
+    (stray := moved / "stray").write_bytes(b"stray")
+    cache = tmp_path / "the cache of a"
+    refused = site.launch("ab", "--corpus", moved, command=["true"], XDG_CACHE_HOME=cache)
+    assert_refused_by_all(refused, "--new-job")
+    stray.unlink()
+    assert train(site.launch("ab", "--corpus", moved), 2, corpus) == ["w0", "w1"]
+
+
 @pytest.mark.parametrize("linked", ["the corpus", "the working directory", "the corpus, with no note"])
 def test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus(site, corpus, tmp_path, linked):
     other = write_corpus(tmp_path / "next/corpus", samples=120)

@@ -100,6 +100,7 @@ impl Request {
                  --corpus-rules 0.1.0"
             );
         }
+        meant.dedup_by_key(|earlier| earlier.job);
         let new = under(None);
         let (one, other) = match meant[..] {
             [] => return Ok(new),

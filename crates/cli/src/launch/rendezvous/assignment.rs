@@ -235,18 +235,26 @@ pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
     ids.into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
 }
 
-/// The jobs that the machines' folders hold.
+/// The jobs that the machines' folders hold, each once for every line that they remember of it. A machine that was
+/// away has not heard that the corpus has moved.
 pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
-    let mut jobs = BTreeMap::new();
+    let mut launches = BTreeMap::<_, Vec<_>>::new();
     for last in machines.iter().filter_map(|machine| machine.last.as_ref()) {
-        let earlier =
-            jobs.entry(last.job.id.0).or_insert(EarlierJob { job: last.job, origin: None, machines: 0 });
-        earlier.machines += 1;
-        if earlier.origin.as_ref().is_none_or(|origin| origin.corpus.is_none()) && last.origin.is_some() {
-            earlier.origin = last.origin.clone();
+        launches.entry(last.job.id.0).or_default().push(last);
+    }
+    // A line that names no corpus would match any.
+    let detail = |last: &LastLaunch| last.origin.as_ref().map(|origin| origin.corpus.is_some());
+    let mut jobs = Vec::new();
+    for held in launches.values() {
+        let most = held.iter().filter_map(|last| detail(last)).max();
+        for last in held.iter().filter(|last| detail(last) == most) {
+            let earlier = EarlierJob { job: last.job, origin: last.origin.clone(), machines: held.len() };
+            if !jobs.contains(&earlier) {
+                jobs.push(earlier);
+            }
         }
     }
-    jobs.into_values().collect()
+    jobs
 }
 
 /// The names of `members`, and then `w0`, `w1` and so on.

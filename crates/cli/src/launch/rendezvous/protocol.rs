@@ -215,7 +215,7 @@ pub struct Origin {
     pub typed: Option<String>,
 }
 
-/// A job that the folders of so many machines hold.
+/// A job that the folders of so many machines hold, and one of the lines that it was launched with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EarlierJob {
     pub job: Job,
