@@ -42,6 +42,10 @@ The last of those waited behind the others at 43 to 80 kbit/s, of a cap of 364. 
 
 To give a relay its weight back when a sender returns would take a new message, or a change to how the cap is divided, for a wait that ends by itself. Neither has been tried.
 
+## A reset that only the relay saw
+
+Seed 92005324, found by a sweep, is still open. The worker was not told of the reset, and dialled again only 10 s later. Its urgent fetch then waited over 5 s more, at the sender and at the one relay, whose link was full.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.

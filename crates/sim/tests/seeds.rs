@@ -240,6 +240,12 @@ fn a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen() {
+    faults_of_passing(92_005_324..92_005_325);
+}
+
+#[test]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }
