@@ -66,6 +66,10 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 4123acc | `--launches`, seeds 962011 and 962012. One began under 9c50b6a | 4 | 35 | 157 | none |
 | 5f0f3ec | mostly the rounds that change members: seeds 962021 to 962029, of which the last began under 9c50b6a. No round left out, 962030 | 61 | 296 | 5,515 | D28 in 1 |
 | 5f0f3ec | `--launches`, on the rounds that lose nodes, machines or launches: seed 962031 | 1 | 8 | 27 | none |
+| 05f6506 | seeds 970001 to 970012: each transport, with and without etcd, 5 and 17 members, with no round left out | 102 | 649 | 7,287 | D28 in 1 |
+| 05f6506 | the rounds that change members or aim at masters: seeds 970013 and 970014 | 22 | 73 | 1,173 | none |
+| 05f6506 | large samples, seed 970015; `--upgrade-from` 9c50b6a, 970016 | 14 | 102 | 1,059 | none |
+| 05f6506 | `--launches`, seed 970017 | 3 | 25 | 62 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -119,6 +123,12 @@ The launch asked for `--replace`, as [the guide](../docs/run.md#after-losing-a-m
 
 **The reports at 4123acc and 5f0f3ec** (seeds 962009, 962016 and 962023) were all the product's, and the known issue of D28: with no etcd, one worker stayed down and all the others restarted.
 The advice of `status` worked each time.
+
+**The report at 05f6506** (seed 970012) was that known issue again, and the advice worked.
+
+**By hand at 05f6506,** for what the check leaves out: a node with no manifest that meets a corpus which is amiss. D35 and D158 were broken in five ways, each three times of three. The node exited with 2, so nothing would start it again.
+A sender that waited for a changed file did so once it was restarted, as did a second one with the same cache, and one that read its own copy at another path.
+A master with no record did so over a late mount while its workers called it, as did a standby under etcd whose corpus was at another path than the leader's.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
