@@ -12,8 +12,9 @@ from pathlib import Path
 import torch
 
 import record_elastic
-from cluster import PATIENCE_S, free_port, wait_until
-from launches import family
+import rendezvous
+from cluster import PATIENCE_S, free_port, is_running, wait_until
+from launches import await_end, family
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
@@ -25,19 +26,20 @@ class Training:
 
     def __init__(self, cluster, log, agent_flags, script_flags, script=EXAMPLES / "train.py"):
         self.log, self.agents = log, []
-        self._cluster, self._port = cluster, free_port()
+        self._cluster, self.port = cluster, free_port()
         self._agent_flags, self._script = agent_flags, [script, *script_flags]
         for worker in cluster.status()["members"]:
             self.start(worker)
 
     def start(self, worker):
         node = self._cluster.workers.index(worker)
-        flags = self._agent_flags.format(port=self._port, node=node, is_host=int(node == 0)).split()
+        flags = self._agent_flags.format(port=self.port, node=node, is_host=int(node == 0)).split()
         argv = [sys.executable, "-m", "torch.distributed.run", *flags, *self._script]
         variables = {
             "RESHUFFLE_SOCKET": self._cluster.socket(worker),
             "GLOO_SOCKET_IFNAME": "lo",
             "OMP_NUM_THREADS": "1",
+            "PYTHONFAULTHANDLER": "1",
         }
         with self.log.open("ab") as output:
             self.agents.append(
@@ -64,10 +66,35 @@ class Training:
     def __enter__(self):
         return self
 
-    def __exit__(self, *exception):
-        for agent in list(self.agents):
-            self.kill(agent)
-        print(self.log.read_text())
+    def __exit__(self, failure, *_):
+        try:
+            if failure:
+                self._show_state()
+        finally:
+            for agent in list(self.agents):
+                self.kill(agent)
+            print(self.log.read_text())
+
+    def _show_state(self):
+        """Prints what the job and the agents believe. Then ends each process, which logs its stacks."""
+        print("exit codes of the agents:", {agent.pid: agent.poll() for agent in self.agents})
+        for ask in (lambda: self._cluster.command("status"), lambda: rendezvous.describe(self.port)):
+            try:
+                print(ask())
+            except Exception as error:
+                print(f"no answer: {error!r}")
+        processes = [(it.pid, pid) for it in self.agents if it.poll() is None for pid in family(it.pid)]
+        # All are stopped first, so that none sees another end.
+        for _, pid in processes:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGSTOP)
+        for agent, pid in reversed(processes):
+            if is_running(pid):
+                with self.log.open("a") as log:
+                    print(f"--- process {pid} of agent {agent}", file=log)
+                os.kill(pid, signal.SIGABRT)
+                os.kill(pid, signal.SIGCONT)
+                await_end([pid])
 
 
 def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp_path):
@@ -105,16 +132,17 @@ def test_elastic_training_loses_a_machine_and_gains_one_and_trains_on_each_sampl
     agents = (
         "--nnodes 2:3 --max-restarts 3 --local-addr 127.0.0.1 --rdzv-backend c10d "
         "--rdzv-endpoint 127.0.0.1:{port} "
-        "--rdzv-conf is_host={is_host},last_call_timeout=5,keep_alive_interval=2"
+        "--rdzv-conf is_host={is_host},last_call_timeout=5,keep_alive_interval=2," + rendezvous.NO_EXPIRY
     )
     # An epoch has 32 steps. Both stalls are in epoch 1, two steps after a checkpoint.
     stalls = json.dumps({"w2": 39, "w1": 49})
     flags = [record, stalls, digits, "--checkpoint", tmp_path / "model.pt", "--elastic", "--epochs", "4"]
     with Training(cluster, tmp_path / "elastic.log", agents, flags, record_elastic.__file__) as training:
         wait_until((record / "w2-stalled").exists, "w2 is at its step")
-        training.kill(training.agents[2])
+        training.kill(lost := training.agents[2])
         cluster.kill("w2")
         cluster.command("members", "remove", "w2")
+        rendezvous.expire(training.port, lost.pid)
         wait_until((record / "w1-stalled").exists, "w1 is at its step")
         cluster.command("members", "add", "w3")
         training.start("w3")

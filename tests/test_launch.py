@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import record_elastic
+import rendezvous
 from cluster import free_port, wait_until
 from etcd_server import Etcd
 from launches import assert_refused_by_all, family, finish, train, write_as_the_first_release
@@ -370,7 +371,7 @@ def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_l
             "torch.distributed.run",
             *torchrun.split(),
             "--rdzv-conf",
-            "last_call_timeout=1",
+            f"last_call_timeout=1,{rendezvous.NO_EXPIRY}",
         ),
         *(EXAMPLES / "train.py", digits, "--checkpoint", tmp_path / "model.pt", "--elastic"),
         *("--epochs", "1000", "--step-s", "0.02"),

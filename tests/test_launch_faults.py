@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import rendezvous
 from cluster import PATIENCE_S, wait_until, write_corpus
 from launches import assert_refused_by_all, finish, train
 
@@ -560,12 +561,15 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
 ):
     (tmp_path / "train.py").write_text(TORCH_SCRIPT)
     (epochs := tmp_path / "epochs").mkdir()
+    # At other stages the lost machine may have no heartbeat yet, so there the wall clock has to decide.
+    expires_by_hand = (kind, stage, lost) == ("elastic", "training", "c")
 
     def start(host):
         place = {
             "static": f"--nnodes 3 --node-rank {'abc'.index(host)} --master-addr a --rdzv-conf timeout=40",
             "elastic": "--nnodes 2:3 --max-restarts 5 --rdzv-backend c10d --rdzv-endpoint a:29400 "
-            "--rdzv-conf last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2",
+            "--rdzv-conf last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2"
+            + (f",{rendezvous.NO_EXPIRY}" if expires_by_hand else ""),
         }[kind]
         torchrun = [sys.executable, "-m", "torch.distributed.run", *place.split(), "train.py"]
         # The machine that is lost at the end lingers there.
@@ -590,8 +594,12 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
         "ending": (tmp_path / "lingers").exists,
     }
     wait_until(has_come[stage], f"the launch is {stage}")
+    processes = victim.processes()
     network.lose(victim)
     lock.close()
+    if expires_by_hand:
+        expire = [sys.executable, rendezvous.__file__, "29400", *map(str, processes)]
+        subprocess.run([*network.prefix("a"), *expire], check=True)
     if stage == "gathering":
         machines["b"] = start("b")
 

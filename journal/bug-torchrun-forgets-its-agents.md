@@ -1,0 +1,32 @@
+# Torchrun forgot its agents when the clock leapt
+
+**How it showed.** `test_elastic_training_loses_a_machine_and_gains_one_and_trains_on_each_sample_once` timed out once in CI. The new machine's agent started, and
+nothing more was printed. The other agents never even signalled their ranks.
+
+**Cause.** The wall clock had leapt 53 s ahead, as it does when a virtual machine is paused. The master's log has two releases 83.5 s apart with a period of 30.3 s, which is by the
+monotonic clock, and another test's log has a gap of 53 s among lines that come twice a second.
+
+Torchrun (PyTorch 2.16, `dynamic_rendezvous.py`) drops an agent whose last heartbeat is older than three intervals by `datetime.now`. Each agent applies that rule to itself too, and one that is not
+in the list sends no heartbeat, so it stays out until its ranks restart. With all of them out, a newcomer finds an empty round, opens the next, and waits there for a second machine. The
+others watch only the wait list, which stays empty. A leap in the second in which a round closes also splits the agents between two rounds.
+
+It needs nothing of ours. With `sleep` as the command, two agents never took in a third after one leap of 53 s, or after the store's host was stopped for 20 s. They did with no such fault, and with
+`keep_alive_max_attempt` raised to cover it.
+
+**Fix.** The tests let no heartbeat expire by the clock. Where one kills an agent, it backdates that agent's heartbeat, and torchrun drops it by its own rule (`tests/rendezvous.py`). Their
+assertions and time limits are as they were. When a test of the examples fails, it now prints the job's status, the rendezvous's state and every process's stacks.
+
+`run` does not raise the setting for users, since a restart after a lost machine waits for that heartbeat to expire, and any value is too short for some pause. The fault costs time and no samples.
+[The guide](../docs/resuming.md) says how it shows and what to pass.
+
+**Tests.** Leaps were made by preloading a `clock_gettime` that adds an offset to the wall clock.
+
+| test | failed before | failed after |
+|---|---|---|
+| the one above, in `tests/test_examples.py` | 4 of 4, with one leap and CI's very log | 0 of 20 |
+| `test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_later` in `tests/test_launch.py` | 2 of 4, with one leap | 0 of 15 |
+| `test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost[elastic-training-c]` in `tests/test_launch_faults.py` | 6 of 6, with a leap every 1 or 3 s | 0 of 12 |
+
+The runs after the fix had the same single leap, or one every 1 to 3 s.
+
+The slow cases of the last test still leave expiry to the clock. The 48 fault runs and drills of `tests/test_faults.py` passed with a leap every 4 s.
