@@ -20,7 +20,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Why lanes bend the statistics](lanes-and-statistics.md): where `ring` differs from chance
 - [Seats to workers](seats-to-workers.md): what a change of membership moves
 - [The structured cover](the-structured-cover.md): the published scheme, with whole samples
-- [Few workers: keepsakes](few-workers.md): an economy for small jobs, since removed
+- [Few workers: keepsakes](few-workers.md): an economy for small jobs, now kept only for heavy samples
 - [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
 - [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait
@@ -112,7 +112,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Bugs
 
-One entry for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+One entry for each bug: who found it, how it showed, what caused it, how it was fixed, and which test shows it. Later finds in the same place follow in the same entry.
+*The review of 0.1.0* was a search for that version's bugs on real processes, before any was fixed.
 A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bug. Tests have replaced those, and the history of `tests/bugs/` has them.
 
 - [Open bugs](open-bugs.md): the cause of each known issue
@@ -140,6 +141,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
 - [A state was refused after a thread's whole pass](bug-a-threads-pass-was-refused.md)
+- [A thread that fetched ahead crashed at a pass's end](bug-a-thread-read-freed-gradients.md)
 - [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
 - [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)
 - [A frozen collector hid the optimizer](bug-a-frozen-collector-hid-the-optimizer.md)
@@ -217,6 +219,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Nodes gave up for want of a manifest](bug-nodes-gave-up-for-a-manifest.md)
 - [`--manifest` passed the last corpus off as the next](bug-a-manifest-of-the-last-corpus.md)
 - [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
+- [A new job under `--manifest` never looked at its corpus](bug-a-new-job-never-looked-at-its-corpus.md)
+- [A returning head let a changed corpus through](bug-a-returning-head-let-a-changed-corpus-through.md)
 - [A sender waited where it should exit, and exited where it should wait](bug-a-sender-waited-for-the-wrong-corpus.md)
 - [A flipped bit on a control link stalled a job](bug-a-flipped-bit-stalled-a-job.md)
 - [Three right launches were refused as they prepared](bug-three-launches-were-refused-as-they-prepared.md)
@@ -315,7 +319,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 - [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
-- [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and three mistakes of the judges
+- [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
