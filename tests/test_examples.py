@@ -87,13 +87,13 @@ class Training:
         # All are stopped first, so that none sees another end.
         for _, pid in processes:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGSTOP)
+                pid.send_signal(signal.SIGSTOP)
         for agent, pid in reversed(processes):
             if is_running(pid):
                 with self.log.open("a") as log:
                     print(f"--- process {pid} of agent {agent}", file=log)
-                os.kill(pid, signal.SIGABRT)
-                os.kill(pid, signal.SIGCONT)
+                pid.send_signal(signal.SIGABRT)
+                pid.send_signal(signal.SIGCONT)
                 await_end([pid])
 
 
