@@ -633,6 +633,19 @@ def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(s
     train([machine], 1, corpus)
 
 
+@pytest.mark.parametrize("path", ["mount/corpus", "link/corpus"])
+def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted(site, corpus, tmp_path, path):
+    (mount := tmp_path / "mount").mkdir()
+    (tmp_path / "link").symlink_to(mount)
+    (tmp_path / "corpus").rename(mount / "corpus")
+    subprocess.run(["reshuffle", "index", path, "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest", "--corpus", path), 0, corpus)
+    finish(machines)
+    (mount / "corpus").rename(tmp_path / "unmounted")
+    assert_refused_by_all(site.launch("a", "--manifest", "manifest", "--corpus", "mount/typo"), "typo")
+    train(site.launch("a", "--manifest", "manifest", "--corpus", path), 1, corpus)
+
+
 def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)

@@ -3,7 +3,7 @@
 
 use std::{
     panic,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant, UNIX_EPOCH},
@@ -409,15 +409,10 @@ impl Launch {
                         .is_ok_and(|given| earlier_jobs.iter().any(|it| self.resumes(it, &given))) => {}
                 outcome => outcome?,
             }
-            // A sender that has a manifest would wait for the folder to come back.
-            if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
-                ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
-            }
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_corpus(&corpus, &manifest, earlier_jobs)?;
-                indexing::stage(&corpus, &manifest)?;
+                self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
             }
             manifest
         } else if self.args.new_job {
@@ -448,33 +443,42 @@ impl Launch {
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
-    fn check_corpus(&self, corpus: &CorpusSpec, given: &Manifest, earlier_jobs: &[EarlierJob]) -> Result<()> {
+    fn check_and_stage(
+        &self,
+        corpus: &CorpusSpec,
+        given: &Manifest,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
         let is_new =
             resumed.is_empty() && !self.job_in_etcd(given).is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
-        let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
-        let here = self.request().origin.corpus;
-        let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
+        let here = self.request().origin;
+        let origins = Vec::from_iter(
+            resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
+        );
+        let has_moved = !origins.is_empty() && origins.iter().all(|it| it.corpus != here.corpus);
         let must_be_there = is_new || has_moved;
         let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
         let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
         let check = || indexing::check_files(corpus, given, strays, has_copies);
         let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
-        let is_unmounted = || match &corpus.location {
-            Location::Folder(folder) => folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
-            _ => false,
+        let is_empty = |folder: &Path| folder.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+        // A path that the job has had is no typo. No link can be followed to a folder that is missing.
+        let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
+        let cause_of_absence = match (&outcome, &corpus.location) {
+            (Err(CorpusError::NoCorpus { corpus }), Location::Folder(_)) if is_the_jobs_path => {
+                Some(format!("{corpus} does not exist"))
+            }
+            _ if must_be_there => None,
+            (Err(error), _) if error.is_transient() => Some(error.to_string()),
+            (Err(_), Location::Folder(folder)) if is_empty(folder) => {
+                Some(format!("{} is empty", corpus.location))
+            }
+            _ => None,
         };
         // The workers' disks may hold all that the job needs.
-        if let Err(error) = &outcome
-            && !must_be_there
-            && (error.is_transient() || is_unmounted())
-        {
-            let cause = if error.is_transient() {
-                error.to_string()
-            } else {
-                format!("{} is empty", corpus.location)
-            };
+        if let Some(cause) = cause_of_absence {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
@@ -486,7 +490,8 @@ impl Launch {
                 given.path().display()
             ),
             error => error.into(),
-        })
+        })?;
+        Ok(indexing::stage(corpus, given)?)
     }
 
     /// What etcd has under the name of this line's job, if it answers. New machines know of the job in no other way.
