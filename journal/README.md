@@ -221,6 +221,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
 - [A new job under `--manifest` never looked at its corpus](bug-a-new-job-never-looked-at-its-corpus.md)
 - [A returning head let a changed corpus through](bug-a-returning-head-let-a-changed-corpus-through.md)
+- [The manifest of a refused attempt stood in the way of the next](bug-the-manifest-of-a-refused-attempt.md)
 - [A sender waited where it should exit, and exited where it should wait](bug-a-sender-waited-for-the-wrong-corpus.md)
 - [A flipped bit on a control link stalled a job](bug-a-flipped-bit-stalled-a-job.md)
 - [Three right launches were refused as they prepared](bug-three-launches-were-refused-as-they-prepared.md)

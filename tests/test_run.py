@@ -670,6 +670,18 @@ def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus,
     train(site.launch("a"), 1, corpus)
 
 
+def test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it(site, corpus, tmp_path):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    shutil.rmtree(tmp_path / "cache")
+    (stray := tmp_path / "corpus/stray").write_bytes(b"stray")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.rename(stray := tmp_path / "corpus/another")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.unlink()
+    assert train(site.launch("cb"), 1, corpus) == ["w0", "w1"]
+
+
 def test_the_folders_own_manifest_can_be_given(site, corpus):
     train(machines := site.launch("a"), 0, corpus)
     finish(machines)

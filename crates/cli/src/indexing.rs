@@ -133,7 +133,18 @@ pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Mani
 
 /// As [`remake`], but takes none that was set aside.
 pub fn remake_from_the_corpus(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    index_for(corpus, path, digest).inspect_err(|error| tracing::warn!("cannot index again: {error}")).ok()?
+    remake_if(corpus, path, |it| it.digest() == digest)
+}
+
+/// The manifest that the corpus gives now, in place of the one at `path`, if it `is_wanted`.
+pub fn remake_if(
+    corpus: &CorpusSpec,
+    path: &Path,
+    is_wanted: impl Fn(&Manifest) -> bool,
+) -> Option<Manifest> {
+    index_if(corpus, path, is_wanted)
+        .inspect_err(|error| tracing::warn!("cannot index again: {error}"))
+        .ok()?
 }
 
 /// As [`remake`], for a caller that may wait and try again.
@@ -142,7 +153,8 @@ pub fn try_to_remake(
     path: &Path,
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
-    take_back(path, digest).map_or_else(|| index_for(corpus, path, digest), |manifest| Ok(Some(manifest)))
+    let index = || index_if(corpus, path, |it| it.digest() == digest);
+    take_back(path, digest).map_or_else(index, |manifest| Ok(Some(manifest)))
 }
 
 /// As [`remake`], but waits for a corpus that has changed to be put back.
@@ -164,9 +176,13 @@ pub fn is_given_by_other_rules(corpus: &CorpusSpec, path: &Path, digest: [u8; 32
         .is_ok_and(|it| it.digest() == digest)
 }
 
-fn index_for(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
+fn index_if(
+    corpus: &CorpusSpec,
+    path: &Path,
+    is_wanted: impl Fn(&Manifest) -> bool,
+) -> Result<Option<Manifest>, CorpusError> {
     with_progress(|progress| {
-        reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, digest, progress)
+        reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, is_wanted, progress)
     })
 }
 

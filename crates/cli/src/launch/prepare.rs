@@ -422,12 +422,14 @@ impl Launch {
                 &IndexOptions { refresh: true, ..corpus.index_options() },
             )?
         } else {
-            indexing::index_after(&self.folder.manifest(), &corpus, &path).map_err(|error| match error {
-                CorpusError::Changed { name, change, .. } => anyhow!(
-                    "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any job \
-                     that was begun on it and train on what is there"
-                ),
-                error => error.into(),
+            indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
+                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs).with_context(|| {
+                    format!(
+                        "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
+                         job that was begun on it and train on what is there"
+                    )
+                }),
+                error => Err(error.into()),
             })?
         };
         if roles.has(NodeKind::Master) {
@@ -440,6 +442,19 @@ impl Launch {
             ));
         }
         Ok(manifest)
+    }
+
+    /// The manifest of a job that this line may mean, if the cache has another and the corpus gives the job's again.
+    /// A launch that was refused leaves that of the corpus as it found it.
+    fn remake(&self, corpus: &CorpusSpec, path: &Path, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
+        let (cached, request) = (Manifest::open(path).ok()?, self.request());
+        let in_etcd = self.job_in_etcd(&cached);
+        let in_folders = earlier_jobs.iter().filter(|it| request.is_for(it.job, it.origin.as_ref()));
+        let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(|it| !self.resumes(it, &cached)));
+        if others.is_empty() {
+            return None;
+        }
+        indexing::remake_if(corpus, path, |now| others.iter().any(|it| self.resumes(it, now)))
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.

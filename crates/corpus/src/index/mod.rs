@@ -52,13 +52,13 @@ pub fn index(
     Ok(manifest)
 }
 
-/// Replaces a manifest that is damaged or of another day by the one with this digest, if the corpus gives that now.
+/// Replaces a manifest that is damaged or of another day by the one that the corpus gives now, if that `is_wanted`.
 /// Otherwise the result is `None`.
 pub fn remake(
     location: &Location,
     manifest_path: &Path,
     selection: &Selection,
-    digest: [u8; 32],
+    is_wanted: impl Fn(&Manifest) -> bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Option<Manifest>, CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
@@ -74,7 +74,7 @@ pub fn remake(
             files::index(&**source, existing(manifest_path)?, &draft_path, &options, &meter)?
         }
     };
-    if draft.digest() != digest {
+    if !is_wanted(&draft) {
         return fs::remove_file(&draft_path).map(|()| None).map_err(&failed);
     }
     put_in_place(&draft, manifest_path).map(Some)

@@ -1,0 +1,16 @@
+# The manifest of a refused attempt stood in the way of the next
+
+A process that has no manifest must make one before it can tell whether the corpus is the job's. If the corpus had changed, that manifest stayed, and the next process believed it.
+To delete it on a refusal would not cover a kill before that, and would hash the corpus again at each try. So the job is the judge instead: a manifest that is not the job's gives way once the corpus gives the job's again.
+
+## `run`
+
+**How it showed.** The head was replaced, and the relaunch met a stray file. It was rightly refused. Once the file was gone the same line said that it "went missing", and advised `--new-job`. Found by a tester of the operator's tools.
+
+**Cause.** It went back only to the manifest in its own folder, and a new machine has none.
+
+**Fix.** It also goes back to a job that the other machines' folders or etcd hold.
+
+**Cost.** If the cache's manifest is not of that job, the files that differ from it are hashed before a refusal.
+
+**Test.** `test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it` in `tests/test_run.py`. The case is `run_refuses_a_corpus_that_was_put_back`.
