@@ -434,6 +434,27 @@ def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up,
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
+@pytest.mark.parametrize("mistake", ["a stray", "another corpus", "other settings", "a stray, and no master"])
+def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
+    up, corpus, tmp_path, mistake
+):
+    cluster = up(3)
+    before = {name: list(part.keys) for name, part in cluster.epoch(0).items()}
+    cluster.stop()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    if mistake.endswith("no master"):
+        shutil.rmtree(cluster.nodes["m0"]["dir"])
+    write_corpus(tmp_path / "other", 50)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    folder = tmp_path / ("other" if mistake == "another corpus" else "corpus")
+    flags = ["--exclude", "stray"] if mistake == "other settings" else []
+    argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3", *flags]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    undo()
+    with Cluster(tmp_path / "corpus", cluster.run, 3) as again:
+        assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
+
+
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):
     cluster = up(3)
     cluster.epoch(0)

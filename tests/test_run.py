@@ -632,7 +632,9 @@ def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(s
 
 
 @pytest.mark.parametrize("path", ["mount/corpus", "link/corpus"])
-def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted(site, corpus, tmp_path, path):
+def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted(
+    site, corpus, tmp_path, path
+):
     (mount := tmp_path / "mount").mkdir()
     (tmp_path / "link").symlink_to(mount)
     (tmp_path / "corpus").rename(mount / "corpus")

@@ -5,15 +5,17 @@
 //! ```
 
 use std::{
-    fs,
+    fs::{self, DirEntry},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
+use reshuffle_node::worker::JobRecord;
 use reshuffle_plan::SchemeKind;
 use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
+use reshuffle_store::FolderDisk;
 
 use crate::{corpus::CorpusSpec, host, indexing, logging};
 
@@ -61,17 +63,38 @@ impl RunFolder {
     /// Builds or checks the manifest. The job keeps one of its own, which a later `reshuffle index` cannot
     /// change under it.
     pub fn index(&self, spec: &CorpusSpec) -> Result<Manifest> {
-        let (corpus, options) = (&spec.location, spec.index_options());
-        let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
-        if let Location::Folder(folder) = corpus
+        if let Location::Folder(folder) = &spec.location
             && self.path.starts_with(folder)
         {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
+        self.build_or_check(spec).or_else(|error| {
+            // If the job's was deleted, a start that was refused has left one of the corpus that it found.
+            let own = self.manifest();
+            let is_lost = |digest: &_| Manifest::open(&own).is_ok_and(|it| it.digest() != *digest);
+            let lost = self.recorded_corpus().filter(is_lost);
+            lost.and_then(|digest| indexing::remake_from_the_corpus(spec, &own, digest)).ok_or(error)
+        })
+    }
+
+    /// The digest of the job's manifest, by a master's record or else a worker's. Absent for a new job.
+    fn recorded_corpus(&self) -> Option<[u8; 32]> {
+        let of_master = |dir: &PathBuf| Some(FileLedger::read(dir).ok()?.filter(|it| !it.is_blank())?.state);
+        let of_worker =
+            |dir: DirEntry| Some(JobRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??.state);
+        let of_workers = || fs::read_dir(self.path.join("workers")).ok()?.flatten().find_map(of_worker);
+        Some(Self::master_dirs(&self.path).iter().find_map(of_master).or_else(of_workers)?.spec.corpus)
+    }
+
+    fn build_or_check(&self, spec: &CorpusSpec) -> Result<Manifest> {
+        let (corpus, options) = (&spec.location, spec.index_options());
+        let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
         let first_corpus = fs::read_to_string(self.path.join(MARKER)).ok().filter(|_| own.exists());
         let Some(first_corpus) = first_corpus else {
-            overwrite(&self.path.join(MARKER), corpus.to_string().as_bytes())
-                .context("cannot write in the job's folder")?;
+            if self.recorded_corpus().is_none() {
+                overwrite(&self.path.join(MARKER), corpus.to_string().as_bytes())
+                    .context("cannot write in the job's folder")?;
+            }
             if !ahead_of_time.exists() {
                 return Ok(indexing::index(corpus, &own, &options)?);
             }
