@@ -26,3 +26,20 @@ To delete it on a refusal would not cover a kill before that, and would hash the
 **Cost.** In that state, the files that differ are hashed before a refusal.
 
 **Test.** `test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest` in `tests/test_replacements.py`. The case is `up_refuses_a_corpus_that_was_put_back`.
+
+## A sender
+
+**How it showed.** A sender with no manifest waited beside a stray file. It was killed and started again, or a second one shared its cache. That one exited with 2, and the job still waited once the file was gone.
+Found by a tester of the operator's tools, and by the check of promises.
+
+**Cause.** Only a variable in its environment said that it had made the manifest itself.
+
+**Fix.** The variable is gone, and a sender goes by [the master's rule](bug-a-master-with-no-manifest-exited-on-a-changed-file.md): a manifest in the cache asks for nothing, nor does a `--manifest` that a sender has made.
+With the job's path and selection, it waits. If it is killed in the moment between making a named manifest and noting that, the next start still exits.
+
+**Cost.** A sender whose cache was indexed for the next job waits, and says for what, where it exited with 2.
+
+**Test.** `test_a_sender_that_waits_for_the_corpus_waits_again_after_a_restart` in `tests/test_replacements.py`. The case is `waiting_sender_exits_when_restarted`.
+
+**Still open.** A sender that reads its own copy, at another path than the master's, exits if that copy has changed (`test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back`).
+It has only a path that is not the job's and a digest that is not the job's. So has one that was given another corpus, and that must exit (`test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job`).

@@ -78,6 +78,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset` | A relay that had no sender [wins its rate back slowly](bug-long-waits-in-the-simulation.md#a-relay-that-had-lost-its-sender), while urgent fetches queue there. No fix has been tried. |
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
+| `test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back` | [A changed copy and another corpus look the same](bug-the-manifest-of-a-refused-attempt.md), and another corpus must be refused. No fix is possible. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |

@@ -191,6 +191,41 @@ def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     assert_goes_on(cluster, "s0", corpus)
 
 
+def restart_until_it_waits(cluster, name):
+    def waits():
+        return cluster.log.read_text().count("waiting for the corpus")
+
+    cluster.kill(name)
+    before = waits()
+    cluster.restart(name)
+    wait_until(lambda: waits() > before or cluster.exit_status(name) is not None, f"{name} waits or exits")
+    assert cluster.exit_status(name) is None
+
+
+@pytest.mark.usefixtures("folder")
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_sender_that_waits_for_the_corpus_waits_again_after_a_restart(up, corpus, tmp_path, is_named):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    argv = cluster.nodes["s0"]["argv"]
+    at = argv.index("--manifest")
+    argv[at : at + 2] = ["--manifest", str(tmp_path / "own.manifest")] if is_named else []
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    restart_until_it_waits(cluster, "s0")
+    undo()
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    set_flag(cluster, "s0", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    change_a_file(corpus, copy)
+    restart_until_it_waits(cluster, "s0")
+
+
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
 def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
     cluster = up(3, *NO_SPARE)

@@ -1,5 +1,4 @@
 use std::{
-    env,
     io::{self, ErrorKind},
     num::NonZeroU16,
     path::Path,
@@ -23,8 +22,6 @@ const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// A master that was silent and is gone for longer has refused the corpus too, and is not just restarting.
 const SILENCE_LAPSES_AFTER: Duration = Duration::from_secs(10);
-/// Tells a sender that starts again that its manifest is only what it made of the corpus as it found it.
-const HAD_NO_MANIFEST: &str = "_RESHUFFLE_HAD_NO_MANIFEST";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
     let at_hand = Manifest::open(&path);
-    let had_none = at_hand.is_err() || env::var_os(HAD_NO_MANIFEST).is_some();
+    let had_none = at_hand.is_err();
     let manifest = at_hand.or_else(|_| {
         let (mut has_begun, mut silent_at) = (false, None);
         let may_have_begun = || {
@@ -106,7 +103,9 @@ pub fn run(args: Args) -> Result<()> {
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
         Some(digest) if digest == own_digest => mend_manifest(digest, &corpus, &path, error),
         Some(digest) => {
-            let is_the_jobs = had_none
+            // As for a master, only a --manifest that somebody has chosen asks for another job.
+            let is_given = !had_none && args.corpus.names_a_manifest() && indexing::is_chosen(&path);
+            let is_the_jobs = !is_given
                 && sender.jobs_paths().is_some_and(|it| {
                     it.location == corpus.location.to_string() && corpus.check_against(it).is_ok()
                 });
@@ -187,7 +186,7 @@ fn change_manifest(
     }
     tracing::warn!("waiting for the corpus: {line}");
     thread::sleep(CALL_AGAIN_AFTER.max(began.elapsed()));
-    anyhow!("cannot start again: {}; restart this sender", host::restart_with(&[(HAD_NO_MANIFEST, "1")]))
+    anyhow!("cannot start again: {}; restart this sender", host::restart())
 }
 
 fn start_again(error: &Error) -> Error {
