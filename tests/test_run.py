@@ -631,6 +631,21 @@ def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(s
     train([machine], 1, corpus)
 
 
+@pytest.mark.parametrize("path", ["mount/corpus", "link/corpus"])
+def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted(
+    site, corpus, tmp_path, path
+):
+    (mount := tmp_path / "mount").mkdir()
+    (tmp_path / "link").symlink_to(mount)
+    (tmp_path / "corpus").rename(mount / "corpus")
+    subprocess.run(["reshuffle", "index", path, "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest", "--corpus", path), 0, corpus)
+    finish(machines)
+    (mount / "corpus").rename(tmp_path / "unmounted")
+    assert_refused_by_all(site.launch("a", "--manifest", "manifest", "--corpus", "mount/typo"), "typo")
+    train(site.launch("a", "--manifest", "manifest", "--corpus", path), 1, corpus)
+
+
 def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)
@@ -653,6 +668,18 @@ def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus,
     assert_refused_by_all(site.launch("a", command=["true"]), "undo")
     stray.unlink()
     train(site.launch("a"), 1, corpus)
+
+
+def test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it(site, corpus, tmp_path):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    shutil.rmtree(tmp_path / "cache")
+    (stray := tmp_path / "corpus/stray").write_bytes(b"stray")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.rename(stray := tmp_path / "corpus/another")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.unlink()
+    assert train(site.launch("cb"), 1, corpus) == ["w0", "w1"]
 
 
 def test_the_folders_own_manifest_can_be_given(site, corpus):
