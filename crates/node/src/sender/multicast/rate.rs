@@ -34,6 +34,9 @@ const CHANCE_DEVIATIONS: f64 = 3.0;
 /// little, since other senders may have yet to make theirs.
 const CONCLUSIVE_CUTS: u32 = 3;
 const CONCLUSIVE_SHARE: f64 = 0.4;
+/// Even deep cuts are in vain while other senders still flood the switch. So before a new loss is put up with, the rate
+/// is halved once more and held for so long, in which the others make their cuts.
+const HOLD_FOR: Duration = ms(3000);
 /// Then loss that a cut did not cure is put to the test again.
 const TOLERATE_FOR: Duration = ms(20_000);
 /// How much of a worker's history is kept from one interval to the next.
@@ -51,11 +54,13 @@ pub struct RateController {
     /// What `--loss` inflicts.
     expected_loss: f64,
     /// What a cut did not cure, and until when that holds.
-    incurable: (f64, Time),
+    incurable: (Frames, Time),
     trial: Option<Trial>,
     cut_at: Time,
     /// The interval before lost too much. One alone may be a stall that has passed.
     was_lossy: bool,
+    /// That interval's, unless a cut has come since.
+    previous: Frames,
     interval: Interval,
     /// Each worker's recent blocks that it has not asked about: the newer ones, and the older. A cut forgets them
     /// all, since their loss says nothing of the new rate.
@@ -81,21 +86,21 @@ struct Position {
 }
 
 /// The latest cuts, until it is known whether they help.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Trial {
     before: Frames,
     limit_before: Option<f64>,
     cuts: u32,
     /// What they have left of the rate.
     share: f64,
+    /// Earlier intervals are not judged.
+    judged_from: Time,
+    has_held: bool,
 }
 
 impl Trial {
     fn has_made_no_difference(&self, after: Frames) -> bool {
-        let loss_before = self.before.settled_loss();
-        let chance = CHANCE_DEVIATIONS * (self.before.variance() + after.variance()).sqrt();
-        let change = (after.settled_loss() - loss_before).abs();
-        change <= chance.max(UNCHANGED_WITHIN * loss_before.min(1.0 - loss_before))
+        self.before.has_the_loss_of(after)
     }
 
     fn is_conclusive(&self) -> bool {
@@ -135,6 +140,20 @@ impl Frames {
     /// Of that, if frames are lost by chance.
     fn variance(self) -> f64 {
         self.settled_loss() * (1.0 - self.settled_loss()) / self.settled.max(LEAST_FRAMES as f64)
+    }
+
+    fn has_the_loss_of(self, later: Self) -> bool {
+        let loss = self.settled_loss();
+        let chance = CHANCE_DEVIATIONS * (self.variance() + later.variance()).sqrt();
+        (later.settled_loss() - loss).abs() <= chance.max(UNCHANGED_WITHIN * loss.min(1.0 - loss))
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            announced: self.announced + other.announced,
+            settled: self.settled + other.settled,
+            lost: self.lost + other.lost,
+        }
     }
 }
 
@@ -194,10 +213,10 @@ impl RateController {
             return;
         }
         let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
-        if let Some(common) = self.common_frames(&interval)
-            && (self.trial.is_none() || interval.began_at >= self.cut_at + SETTLE_FOR)
-        {
-            self.judge(now, common, &interval);
+        let Some(common) = self.common_frames(&interval) else { return };
+        let previous = mem::replace(&mut self.previous, common);
+        if self.trial.is_none_or(|trial| interval.began_at >= trial.judged_from) {
+            self.judge(now, common, previous, &interval);
         }
     }
 
@@ -212,39 +231,43 @@ impl RateController {
         }
         losses.sort_by(|a, b| a.0.total_cmp(&b.0));
         let (median, _) = losses[losses.len().checked_sub(1)? / 2];
-        let mut common = Frames::default();
-        for (_, frames) in losses.into_iter().filter(|(loss, _)| *loss <= 2.0 * median + OUTLYING_LOSS) {
-            common.announced += frames.announced;
-            common.settled += frames.settled;
-            common.lost += frames.lost;
-        }
-        Some(common)
+        let common = losses.into_iter().filter(|(loss, _)| *loss <= 2.0 * median + OUTLYING_LOSS);
+        Some(common.map(|(_, frames)| frames).fold(Frames::default(), Frames::and))
     }
 
-    fn judge(&mut self, now: Time, frames: Frames, interval: &Interval) {
+    fn judge(&mut self, now: Time, frames: Frames, previous: Frames, interval: &Interval) {
         let loss = frames.loss();
         let measured = 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3);
         let at_most = |rate: Option<u64>| rate.map_or(measured, |rate| measured.min(rate as f64));
-        let incurable_loss = if now < self.incurable.1 { self.incurable.0 } else { 0.0 };
+        let incurable_loss = if now < self.incurable.1 { self.incurable.0.settled_loss() } else { 0.0 };
         let is_lossy = loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss);
         let was_lossy = mem::replace(&mut self.was_lossy, is_lossy);
         let last_trial = self.trial.take();
         let trial = last_trial.filter(|trial| trial.has_made_no_difference(frames));
         if let Some(trial) = trial.filter(Trial::is_conclusive) {
+            if !trial.has_held && !self.incurable.0.has_the_loss_of(frames) {
+                self.limit = self.limit.map(|limit| (limit / 2.0).max(LEAST_BITS_PER_SECOND));
+                self.trial = Some(Trial { judged_from: now + HOLD_FOR, has_held: true, ..trial });
+                return;
+            }
             tracing::debug!(loss, "a lower rate has not cured the loss");
             self.limit = trial.limit_before;
-            self.incurable = (frames.settled_loss(), now + TOLERATE_FOR);
+            self.incurable = (frames, now + TOLERATE_FOR);
         } else if is_lossy && was_lossy {
+            // Repairs hold up the stream, so requests gather in one interval and are few in the next.
+            let loss = loss.max(frames.and(previous).loss());
             let delivered = (1.0 - loss).max(DEEPEST_CUT);
             let limit = (at_most(interval.lossy_rate) * delivered).max(LEAST_BITS_PER_SECOND);
             tracing::debug!(loss, bits_per_second = limit, "workers at large lose frames; slowing down");
             // Only cuts that have helped are kept, should the next ones make no difference.
             let vain = last_trial.filter(|trial| frames.settled_loss() >= trial.before.settled_loss());
             let limit_before = vain.map_or(self.limit, |trial| trial.limit_before);
-            let trial = trial.unwrap_or(Trial { before: frames, limit_before, cuts: 0, share: 1.0 });
-            self.trial = Some(Trial { cuts: trial.cuts + 1, share: trial.share * delivered, ..trial });
+            let trial =
+                trial.unwrap_or(Trial { before: frames, limit_before, share: 1.0, ..Trial::default() });
+            let (cuts, share) = (trial.cuts + 1, trial.share * delivered);
+            self.trial = Some(Trial { cuts, share, judged_from: now + SETTLE_FOR, ..trial });
             (self.limit, self.cut_at) = (Some(limit), now);
-            (self.announced, self.positions) = Default::default();
+            (self.announced, self.positions, self.previous) = Default::default();
         } else if !is_lossy {
             let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
             let sent = at_most(self.bits_per_second());
@@ -322,7 +345,35 @@ mod tests {
         };
         let controller = &mut RateController::default();
         assert!((0.66..0.77).contains(&mean_rate(controller, loss_at)));
-        assert_eq!(controller.incurable.0, 0.0);
+        assert_eq!(controller.incurable.0.settled_loss(), 0.0);
+    }
+
+    #[test]
+    fn it_does_so_though_other_senders_hide_its_cuts_for_seconds() {
+        for (loss, late_steps) in [(0.3, 300), (0.5, 300), (0.7, 100), (0.7, 300)] {
+            let calls = Cell::new(0);
+            let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 9 < late_steps {
+                true => loss,
+                false => 1.0 - (1.0 - loss) / rate,
+            };
+            let controller = &mut RateController::default();
+            mean_rate(controller, loss_at);
+            assert_eq!(controller.incurable.1, Time::ZERO, "{loss} passed for incurable");
+        }
+    }
+
+    #[test]
+    fn a_cut_is_as_deep_as_the_loss_though_few_requests_fall_in_the_last_interval() {
+        let mut controller = RateController::default();
+        controller.set_cap(Some(CAP));
+        for (number, lost) in [(1, 950), (2, 50)] {
+            let now = INTERVAL * number;
+            controller.count_sent(now, CAP / 80);
+            controller.count_announced(LinkId(0), number, 1000);
+            controller.count_lost(LinkId(0), number, lost);
+            controller.adjust(now);
+        }
+        assert_eq!(controller.bits_per_second(), Some(CAP / 2));
     }
 
     #[test]
@@ -358,7 +409,7 @@ mod tests {
     #[test]
     fn near_total_loss_a_change_that_chance_explains_is_no_difference() {
         let losing = |lost| Frames { announced: 1000.0, settled: 1000.0, lost };
-        let trial = Trial { before: losing(1000.0), limit_before: None, cuts: 1, share: 0.5 };
+        let trial = Trial { before: losing(1000.0), cuts: 1, share: 0.5, ..Trial::default() };
         assert!(trial.has_made_no_difference(losing(995.0)));
         assert!(!trial.has_made_no_difference(losing(950.0)));
     }
