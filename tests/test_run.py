@@ -510,6 +510,20 @@ def test_a_job_whose_corpus_has_changed_is_kept_until_the_user_says_otherwise(si
     train(site.launch("ab", "--senders", 0, "--manifest", "manifest"), 0, corpus)
 
 
+def test_a_job_is_kept_though_its_head_was_away_when_the_corpus_moved(site, corpus, tmp_path):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    moved = (tmp_path / "corpus").rename(tmp_path / "moved")
+    train(machines := site.launch("bc", "--corpus", moved), 1, corpus)
+    finish(machines)
+    (stray := moved / "stray").write_bytes(b"stray")
+    cache = tmp_path / "the cache of a"
+    refused = site.launch("ab", "--corpus", moved, command=["true"], XDG_CACHE_HOME=cache)
+    assert_refused_by_all(refused, "--new-job")
+    stray.unlink()
+    assert train(site.launch("ab", "--corpus", moved), 2, corpus) == ["w0", "w1"]
+
+
 @pytest.mark.parametrize("linked", ["the corpus", "the working directory", "the corpus, with no note"])
 def test_a_job_is_kept_when_a_link_on_its_line_leads_to_another_corpus(site, corpus, tmp_path, linked):
     other = write_corpus(tmp_path / "next/corpus", samples=120)
@@ -577,6 +591,32 @@ def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus
     finish(machines)
     file.write_bytes(bytes(len(corpus[key])))
     assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
+
+
+@pytest.mark.parametrize(("host", "flags"), [("b", ()), ("a", ("--seed", 1)), ("a", ("--new-job",))])
+def test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest(site, corpus, tmp_path, host, flags):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    assert_refused_by_all([site.start(host, "--manifest", "manifest", *flags, command=["true"])], "was added")
+    train([site.start("a", "--manifest", "manifest")], 0, corpus)
+
+
+def test_a_new_job_is_not_given_the_rows_that_were_staged_for_its_manifest(site, tmp_path):
+    (tmp_path / "corpus").mkdir()
+    (shard := tmp_path / "corpus/0.jsonl").write_text('{"text": "old"}\n' * 20)
+    index = ["reshuffle", "index", "corpus", "--manifest", "manifest", "--staging", "staged"]
+    subprocess.run(index, cwd=tmp_path, check=True)
+    shard.write_text('{"text": "new"}\n' * 20)
+    machine = site.start("a", "--manifest", "manifest", "--staging", "staged", command=["true"])
+    assert_refused_by_all([machine], "0.jsonl changed")
+
+
+def test_a_new_job_with_a_manifest_only_lists_files_that_its_senders_will_check(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    # To hash it would be to refuse it.
+    (tmp_path / "corpus" / min(corpus)).write_bytes(bytes(len(corpus[min(corpus)])))
+    assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
 
 
 def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(site, corpus, tmp_path):
