@@ -172,6 +172,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
 - [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
 - [Validation raised while a lost machine awaited its eviction](bug-validation-did-not-wait-for-eviction.md)
+- [A lone survivor kept its old slice, and missed the rest](bug-a-lone-survivor-kept-its-old-slice.md)
 - [A kill during a save broke the next run of two examples](bug-examples-killed-while-saving.md)
 
 ### The corpus

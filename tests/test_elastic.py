@@ -5,6 +5,7 @@ import itertools
 import json
 import shutil
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 
 import pytest
@@ -225,6 +226,77 @@ def test_a_dataset_that_is_not_elastic_redoes_the_epoch_under_the_members_that_i
     dataset.load_state_dict(state)
     dataset.set_epoch(0, members=["w0"])
     assert len(dataset) == 101
+
+
+def leave_only(cluster, *members):
+    set_members(cluster, members)
+    wait_until(
+        lambda: all(cluster.connect(name).job(PATIENCE_S).members == list(members) for name in members),
+        "the workers have heard of the change",
+    )
+
+
+def elastic_loader(cluster, state, name="w0", **options):
+    dataset = Dataset(cluster.socket(name), tail="pad", elastic=True, timeout=PATIENCE_S, **options)
+    loader = EpochLoader(DataLoader(dataset, 4))
+    if state:
+        loader.load_state_dict(state)
+    return loader
+
+
+def state_after_epoch_0(cluster):
+    """Saved on all machines, which have then begun epoch 1."""
+    loaders = [elastic_loader(cluster, {}, name) for name in cluster.workers]
+    in_parallel(keys_of, loaders)
+    state = loaders[0].state_dict()
+    cluster.epoch(1)
+    return state
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_survivor_with_no_process_group_gets_all_of_an_epoch_that_had_begun(up, corpus, ranks):
+    cluster = up(2)
+    state = state_after_epoch_0(cluster)
+    leave_only(cluster, "w0")
+    places = [None] if ranks == 1 else [(0, 2), (1, 2)]
+    loaders = [elastic_loader(cluster, state, local=it) for it in places]
+    trained = [key for keys in in_parallel(keys_of, loaders) for key in keys]
+    assert loaders[0].dataset.part.epoch == 1
+    assert_once_but_for_the_tail(trained, [it.dataset for it in loaders], corpus)
+
+
+def test_a_survivor_with_no_process_group_gets_all_of_a_rest_that_others_had_resumed(up, corpus):
+    cluster = up(3)
+    trained, state = train(resume(cluster, {}, 0, ["w0", "w1"], 1, "pad"), 4, 3)
+    resume(cluster, state, 0, cluster.workers, 1, "pad")
+    leave_only(cluster, "w0")
+    dataset = Dataset(cluster.socket("w0"), tail="pad", elastic=True, timeout=PATIENCE_S)
+    dataset.load_state_dict(state)
+    dataset.set_epoch(0)
+    assert sorted(trained + train([dataset], 4)[0]) == sorted(corpus)
+
+
+def test_a_survivor_with_no_process_group_may_resume_before_the_membership_changes(up, corpus):
+    cluster = up(2)
+    loader = elastic_loader(cluster, state_after_epoch_0(cluster))
+    cluster.kill("w1")
+    batches = iter(loader)
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(next, batches)
+        wait([first], timeout=PATIENCE_S)  # it ought to wait for the change
+        leave_only(cluster, "w0")
+    assert sorted(keys_of([first.result(), *batches])) == sorted(corpus)
+
+
+@pytest.mark.parametrize(("left", "elastic"), [(["w0", "w1"], True), (["w0"], False)], ids=str)
+def test_a_trainer_with_no_process_group_restarts_in_its_own_slice(up, left, elastic):
+    """Either another machine's trainer reads on, or nobody has asked for the epoch to be divided anew."""
+    cluster = up(3)
+    keys = list(cluster.epoch(0)["w0"].keys)
+    leave_only(cluster, *left)
+    dataset = Dataset(cluster.socket("w0"), tail="uneven", elastic=elastic, timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    assert [key for key, _ in dataset] == keys
 
 
 def test_a_state_may_be_loaded_after_set_epoch(up):

@@ -19,6 +19,7 @@ from cluster import PATIENCE_S, assert_whole, in_parallel, torchrun, wait_until,
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
 from test_dataset import run_group
+from test_elastic import leave_only
 from test_image_folder import write_images
 
 
@@ -223,6 +224,18 @@ def test_datasets_may_be_made_before_a_group_that_no_launcher_describes(up, corp
     write_split(tmp_path / "corpus", 24)
     arguments = f"file://{tmp_path}/rendezvous", up(1, "--validation", "val").socket("w0")
     torch.multiprocessing.spawn(make_datasets_and_then_the_group, arguments, nprocs=2)
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_a_survivor_with_no_process_group_validates_on_the_whole_split(up, corpus, tmp_path, processes):
+    split = write_split(tmp_path / "corpus", 12)
+    cluster = up(2, "--validation", "val")
+    cluster.epoch(0)
+    leave_only(cluster, "w0")
+    loader = DataLoader(ValidationDataset(cluster.socket("w0"), timeout=PATIENCE_S), 4, num_workers=processes)
+    assert sorted(keys_in(loader)) == sorted(split)
+    cluster.epoch(1, ["w0"])
+    assert sorted(keys_in(loader)) == sorted(split)
 
 
 def validate_before_the_other_machine_is_removed(_rank, socket):

@@ -82,16 +82,24 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """The job, once the worker has heard of it."""
         return self._await(Worker.job)
 
-    def _await(self, ask: Callable[[Worker, float], A | None]) -> A:
+    def _job_if_alone(self) -> Job | None:
+        """The job, if this worker is its only member. A single trainer has no process group to say so."""
+        # The caller's timeout holds, but a worker needs a moment to answer.
+        turn_s = STARTUP_TIMEOUT_S if self._timeout is None else min(self._timeout + 1, STARTUP_TIMEOUT_S)
+        job = self._await(Worker.job, turn_s)
+        return job if job.members == [self._await(Worker.name, turn_s)] else None
+
+    def _await(self, ask: Callable[[Worker, float], A | None], turn_s: float | None = None) -> A:
         """Waits as long as for an epoch, since a worker may be paused or restart at any point of a run."""
+        turn_s = turn_s or STARTUP_TIMEOUT_S
         started = warned = time.monotonic()
         while True:
             problem = "does not answer"
             with suppress(Timeout):
-                if (answer := ask(self._worker(), STARTUP_TIMEOUT_S)) is not None:
+                if (answer := ask(self._worker(), turn_s)) is not None:
                     return answer
                 problem = "has not heard from a master; check that one runs"
-            if (now := time.monotonic()) >= warned + STARTUP_TIMEOUT_S:
+            if (now := time.monotonic()) >= warned + turn_s:
                 if self._timeout is not None and now >= started + self._timeout:
                     raise Timeout(f"the worker at {self._socket} {problem}")
                 log.warning("still waiting: the worker at %s %s", self._socket, problem)

@@ -148,7 +148,7 @@ class Dataset(WorkerDataset[T]):
         saved = self._state_to_resume(epoch)
         suspicion = self._checks.check_finished_epoch() if self._checks else None
         if members is None and self._elastic:
-            members = ranks.by_worker
+            members = ranks.by_worker or self._lone_survivor(epoch, saved)
         if members is not None:
             members = sorted(members)
             ranks.check_membership(epoch, members)
@@ -178,6 +178,15 @@ class Dataset(WorkerDataset[T]):
         self._start_at(part, start)
         if suspicion and suspicion.is_confirmed(self._group):
             raise only_a_share(suspicion.ranks)
+
+    def _lone_survivor(self, epoch: int, saved: _state.State | None) -> list[str] | None:
+        """This worker, if it is to resume by itself an epoch that may have been divided among more.
+
+        Any other epoch gets the job's members unasked, and a request that names none outlasts their change.
+        """
+        is_resuming = saved or not self._cursor.get().has_epoch
+        job = self._job_if_alone() if is_resuming else None
+        return job.members if job and job.epoch == epoch else None
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.

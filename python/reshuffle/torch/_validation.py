@@ -95,8 +95,11 @@ class ValidationDataset(WorkerDataset[T]):
         is_elastic = bool(waits_for_members) or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
         started = time.monotonic()
         while True:
+            members = self._members
+            if members is None and (job := self._job_if_alone()):
+                members = job.members  # the released epoch may still have more
             try:
-                return ValidationPart.open(self._socket, self._members, self._timeout)
+                return ValidationPart.open(self._socket, members, self._timeout)
             except MembershipMismatch as mismatch:
                 if self._listed_at or not is_elastic:
                     raise
