@@ -7,6 +7,7 @@ import gc
 import json
 import os
 import pickle
+import runpy
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -1687,6 +1688,28 @@ def test_batches_that_took_no_step_lead_the_next_epoch_in_any_loop(
 def test_a_step_after_the_last_epoch_gets_the_batches_that_waited_for_it(open_dataset, order):
     loader = after_batches_that_took_no_step(open_dataset())
     assert [number for _ in range(loader.next_epoch, 1) for number in numbers_in(loader)] == order[100:101]
+
+
+@pytest.mark.parametrize(
+    ("head", "starts_a_loop"),
+    [
+        ("for _ in range(\n    loader.next_epoch, 1\n):", True),
+        ("for _ in range(  # resumes\n    loader.next_epoch,\n    1,\n):", True),
+        ("for _, _ in zip('#',\n    range(loader.next_epoch, 1)):", True),
+        ("while (\n    loader.next_epoch\n    < 1\n):", True),
+        ("start = (\n    loader.next_epoch\n)\nfor _ in range(  # resumes\n    start, 1\n):", True),
+        ("def start():\n    return (\n        loader.next_epoch\n    )\nfor _ in range(start(), 1):", True),
+        ("str(\n    loader.next_epoch\n)\nfor _ in range(1):", False),
+        ("for _ in range(\n    1\n):\n    str(loader.next_epoch)", False),
+    ],
+)
+def test_a_loop_from_the_next_epoch_may_be_broken_over_lines(
+    open_dataset, order, tmp_path, head, starts_a_loop
+):
+    script = tmp_path / "loop.py"
+    script.write_text(f"read = []\n{head}\n    read += numbers_in(loader)\n")
+    names = {"loader": after_batches_that_took_no_step(open_dataset()), "numbers_in": numbers_in}
+    assert runpy.run_path(str(script), names)["read"] == (order[100:101] if starts_a_loop else order[100:])
 
 
 def test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left(open_dataset, order):

@@ -59,19 +59,37 @@ def is_start_of_a_loop(attribute: str) -> bool:
     value = rf"[\w.]+\.{attribute}"
     for frame in callers():
         lines, number = lines_of(frame.f_code.co_filename, frame.f_globals), frame.f_lineno
-        line = "".join(lines[number - 1 : number]).partition("#")[0].strip()
+        whole = _unbroken(lines)
+        line = next(filter(None, reversed(whole[:number])), "") if number <= len(whole) else ""
+        line = line.partition("#")[0].strip()
         if re.fullmatch(f"return {value}", line):
             value = r"[\w.]+\(.*\)"
             continue
         uses = [(value, line), *_parameters(value, frame, lines, range(number, number + 1))]
         if named := re.fullmatch(rf"([\w.]+) *= *{value}", line):
             name, last = re.escape(named[1]), max(it or 0 for *_, it in frame.f_code.co_lines())
-            if _is_assigned(name, rest := "".join(lines[number:last])):
+            if _is_assigned(name, rest := "".join(whole[number:last])):
                 return False  # as when one rank reads it, and sends it to the others
-            uses += [(name, "".join(lines) if "." in named[1] else rest)]
+            uses += [(name, "".join(whole) if "." in named[1] else rest)]
             uses += _parameters(name, frame, lines, range(number + 1, last + 1))
         return any(re.search(rf"range\(\s*{it} *,|while {it} *<", source) for it, source in uses)
     return False
+
+
+def _unbroken(lines: list[str]) -> list[str]:
+    """Puts each statement, or the head of a block, on its first line, and leaves its other lines empty."""
+    whole = list(lines)
+    with suppress(SyntaxError, ValueError, RecursionError):
+        for node in ast.walk(ast.parse("".join(lines))):
+            if not isinstance(node, ast.stmt) or hasattr(node, "decorator_list"):
+                continue
+            parts = (it for it in ast.iter_child_nodes(node) if isinstance(it, ast.expr))
+            first, last = node.lineno, max((it.end_lineno or 0 for it in parts), default=0)
+            if first < last <= len(lines):
+                # A "#" in a string would be taken for a comment.
+                head = ast.unparse(node).partition("\n")[0].replace("#", "")
+                whole[first - 1 : last] = [f"{head}\n", *[""] * (last - first)]
+    return whole
 
 
 def _is_assigned(name: str, source: str) -> bool:
