@@ -11,6 +11,9 @@ A new job hashes files with new times only if rows are staged already. Otherwise
 **Cost.** A listing at the start of a job, for which the store must be up. A staged copy of the corpus with new times is hashed once.
 A requeue on machines that are all new, with no etcd, looks the same as a new job, and is refused beside a stray file. Move the file away, or give `--senders 0` and start a sender by hand. `--exclude` would make another job.
 
-**Tests.** `test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest` and the two after it in `tests/test_run.py`, and `test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray` in `tests/test_launch.py`.
+**Tests.** `test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest` and the three after it in `tests/test_run.py`, and `test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray` in `tests/test_launch.py`.
 
 **Cases.** `new_job_on_a_stale_manifest`, `new_job_gets_the_old_rows`.
+
+**A gap in the fix.** `tar rf` added samples to a shard within its padding. The size was the same and the old samples still hashed, so a new job left the new ones out. Found by a tester of the corpus (case `new_job_leaves_out_what_a_shard_gained`).
+Now plain tars with new times are always hashed. The cost is that a copy of such a corpus is read once on each sender's machine, unless the manifest was made of that copy.

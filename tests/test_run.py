@@ -612,6 +612,19 @@ def test_a_new_job_is_not_given_the_rows_that_were_staged_for_its_manifest(site,
     assert_refused_by_all([machine], "0.jsonl changed")
 
 
+def test_a_new_job_with_a_manifest_refuses_a_tar_that_has_grown_into_its_padding(site, tmp_path):
+    (tmp_path / "corpus").mkdir()
+    for name in ("a.txt", "b.txt"):
+        (tmp_path / name).write_text(name)
+    subprocess.run(["tar", "cf", shard := tmp_path / "corpus/0.tar", "a.txt"], cwd=tmp_path, check=True)
+    os.utime(shard, (0, 0))
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    size = shard.stat().st_size
+    subprocess.run(["tar", "rf", shard, "b.txt"], cwd=tmp_path, check=True)
+    assert shard.stat().st_size == size
+    assert_refused_by_all([site.start("a", "--manifest", "manifest", command=["true"])], "0.tar changed")
+
+
 def test_a_new_job_with_a_manifest_only_lists_files_that_its_senders_will_check(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     # To hash it would be to refuse it.

@@ -67,17 +67,16 @@ pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> 
     Ok(())
 }
 
-/// Holds the corpus to a manifest that the user has named. Senders hash all that they read, so a listing is enough
-/// unless something `has_copies` of the samples.
+/// Holds the corpus to a manifest that the user has named.
 pub fn check_files(
     corpus: &CorpusSpec,
     given: &Manifest,
     strays: Strays,
     has_copies: bool,
 ) -> Result<(), CorpusError> {
-    let notes = has_copies.then(|| corpus.default_manifest_path().with_added_extension("given"));
+    let notes = corpus.default_manifest_path().with_added_extension("given");
     with_progress(|progress| {
-        reshuffle_corpus::check_files(&corpus.location, given, strays, notes.as_deref(), progress)
+        reshuffle_corpus::check_files(&corpus.location, given, strays, has_copies, &notes, progress)
     })
 }
 

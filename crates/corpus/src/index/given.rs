@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest,
-    file_kind::Record,
+    file_kind::{FileKind, Record},
     formats::{Context, Input, Partitioning},
     manifest::{Origin, beside},
     parallel::on_threads,
@@ -26,13 +26,16 @@ pub enum Strays {
 }
 
 /// Fails unless the manifest's files still give its samples. Reads only those whose stamps are new, and notes them
-/// beside `notes_path`, if it can, so that a copy of the corpus is read once. With no such path it reads none, and
-/// goes by their names and sizes.
+/// beside `notes_path`, if it can, so that a copy of the corpus is read once.
+///
+/// Unless something `has_copies` of the samples, senders will read and check them all. Then this reads only tars,
+/// which can gain a sample or rename one and keep their size.
 pub fn check_files(
     location: &Location,
     manifest: &Manifest,
     strays: Strays,
-    notes_path: Option<&Path>,
+    has_copies: bool,
+    notes_path: &Path,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
@@ -47,13 +50,13 @@ pub fn check_files(
     let Listing { mut files, listed, .. } = Listing::among(source, selection, &meter, is_seen)?;
     files.retain(counts);
     compare_listing(source, &files, &expected)?;
-    let Some(notes_path) = notes_path else { return Ok(()) };
 
     let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection);
     let context =
         |file: &File| Context { selection, partitioning: &partitioning, listed: listed.get(&file.path) };
     let unknown = |files, known| reuse(files, known, |file| context(file).hash(&file.path)).1;
-    let files = unknown(files, expected.clone());
+    let mut files = unknown(files, expected.clone());
+    files.retain(|file| has_copies || FileKind::of(&file.path, selection.format) == FileKind::Tar);
     if files.is_empty() {
         return Ok(());
     }
