@@ -17,3 +17,6 @@ A requeue on machines that are all new, with no etcd, looks the same as a new jo
 
 **A gap in the fix.** `tar rf` added samples to a shard within its padding. The size was the same and the old samples still hashed, so a new job left the new ones out. Found by a tester of the corpus (case `new_job_leaves_out_what_a_shard_gained`).
 Now plain tars with new times are always hashed. The cost is that a copy of such a corpus is read once on each sender's machine, unless the manifest was made of that copy.
+
+**A bug of the fix.** New machines that started before etcd took its silence for no job, and refused a stray file. Found by the same tester (case `requeue_refused_while_etcd_is_late`).
+Now they wait for etcd, up to `--launch-timeout`, if the corpus would not do for a new job. The test with etcd above starts it late.

@@ -298,7 +298,11 @@ def test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray(site
     train(machines := site.launch("a", *flags), 0, corpus)
     finish(machines)
     (tmp_path / "corpus/stray").write_bytes(b"stray")
-    train(site.launch("b", *flags), 1, corpus)
+    etcd.kill()
+    [machine] = site.launch("b", *flags)
+    machine.await_line("waiting for etcd")
+    etcd.start()
+    train([machine], 1, corpus)
 
 
 def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stopped_first(site, corpus, etcd):

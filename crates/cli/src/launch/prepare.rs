@@ -2,6 +2,7 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
+    cell::LazyCell,
     panic,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -448,7 +449,7 @@ impl Launch {
     /// A launch that was refused leaves that of the corpus as it found it.
     fn remake(&self, corpus: &CorpusSpec, path: &Path, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
         let (cached, request) = (Manifest::open(path).ok()?, self.request());
-        let in_etcd = self.job_in_etcd(&cached);
+        let in_etcd = self.job_in_etcd(&cached).unwrap_or_default();
         let in_folders = earlier_jobs.iter().filter(|it| request.is_for(it.job, it.origin.as_ref()));
         let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(|it| !self.resumes(it, &cached)));
         if others.is_empty() {
@@ -465,8 +466,7 @@ impl Launch {
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let is_new =
-            resumed.is_empty() && !self.job_in_etcd(given).is_some_and(|it| self.resumes(&it, given));
+        let is_new = resumed.is_empty() && !self.is_in_etcd(corpus, given)?;
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
         let here = self.request().origin;
         let origins = Vec::from_iter(
@@ -509,12 +509,33 @@ impl Launch {
         Ok(indexing::stage(corpus, given)?)
     }
 
-    /// What etcd has under the name of this line's job, if it answers. New machines know of the job in no other way.
-    fn job_in_etcd(&self, manifest: &Manifest) -> Option<EarlierJob> {
-        let id = self.args.job.spec(manifest).id();
-        let etcd = self.args.has_etcd().then(|| self.args.etcd_of(id).ok())??;
-        let spec = etcd.at_any_member(Etcd::record).ok()??.state.spec;
-        Some(EarlierJob { job: Job { id: spec.id(), scheme: spec.scheme }, origin: None, machines: 0 })
+    /// Whether etcd has this manifest's job. A sender's machine may never reach etcd, so that is waited for only if the
+    /// corpus would not do for a new job.
+    fn is_in_etcd(&self, corpus: &CorpusSpec, given: &Manifest) -> Result<bool> {
+        let would_do = LazyCell::new(|| indexing::check_files(corpus, given, Strays::Refuse, false).is_ok());
+        let mut wait = Wait::new(self.args.launch_timeout);
+        loop {
+            match self.job_in_etcd(given) {
+                Ok(job) => return Ok(job.is_some_and(|it| self.resumes(&it, given))),
+                Err(_) if *would_do => return Ok(false),
+                Err(line) => wait.go_on(&format!("etcd; {line}"))?,
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+        }
+    }
+
+    /// What etcd has under the name of this line's job. New machines know of the job in no other way.
+    fn job_in_etcd(&self, manifest: &Manifest) -> Result<Option<EarlierJob>, String> {
+        if !self.args.has_etcd() {
+            return Ok(None);
+        }
+        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id()).map_err(|error| error.to_string())?;
+        let spec = etcd.at_any_member(Etcd::record)?.map(|record| record.state.spec);
+        Ok(spec.map(|it| EarlierJob {
+            job: Job { id: it.id(), scheme: it.scheme },
+            origin: None,
+            machines: 0,
+        }))
     }
 
     fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
