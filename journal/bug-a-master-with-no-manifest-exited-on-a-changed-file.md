@@ -18,6 +18,8 @@ The tests are `test_a_master_goes_on_if_the_corpus_is_put_back_while_it_tries`, 
 **A sender made the manifest that they share.** Found by its author, reading the code. If both had lost one `--manifest` and the sender was first to index the changed corpus, the master took that for an operator's choice, and exited with 2.
 Now a sender that makes a named manifest leaves its digest beside it, in `NAME.as-found`, and the master waits beside a manifest with that digest. It still exits if it looks in the moment between the two writes.
 The test is `test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_corpus`.
+Nothing removed that note, so `up` on a grown corpus hung again. And a standby that made the manifest left none. Found by a tester of the vote (cases `up_waits_beside_a_senders_manifest`, `a_standby_makes_the_shared_manifest`).
+Now a master leaves it too, and `up` and `index` delete it. The tests are `test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it` and the one after it.
 
 **Still open.** While it waits it answers no roll call, so workers that have all restarted elect no other master, as when it exited
 (`test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut`).

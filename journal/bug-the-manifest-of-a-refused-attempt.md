@@ -34,7 +34,7 @@ Found by a tester of the operator's tools, and by the check of promises.
 
 **Cause.** Only a variable in its environment said that it had made the manifest itself.
 
-**Fix.** The variable is gone, and a sender goes by [the master's rule](bug-a-master-with-no-manifest-exited-on-a-changed-file.md): a manifest in the cache asks for nothing, nor does a `--manifest` that a sender has made.
+**Fix.** The variable is gone, and a sender goes by [the master's rule](bug-a-master-with-no-manifest-exited-on-a-changed-file.md): a manifest in the cache asks for nothing, nor does a `--manifest` that a node has made.
 With the job's path and selection, it waits. If it is killed in the moment between making a named manifest and noting that, the next start still exits.
 
 **Cost.** A sender whose cache was indexed for the next job waits, and says for what, where it exited with 2.

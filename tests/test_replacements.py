@@ -459,6 +459,40 @@ def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corp
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
+@pytest.mark.parametrize("chooser", ["up", "index"])
+def test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it(
+    up, corpus, tmp_path, chooser
+):
+    cluster = up(3)
+    cluster.epoch(0)
+    (manifest := Path(flag(cluster, "s0", "--manifest"))).unlink()
+    add_a_file(corpus, folder := tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    if chooser == "up":
+        cluster.stop()
+        argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
+    else:
+        cluster.kill("s0")
+        subprocess.run(["reshuffle", "index", folder, "--manifest", manifest], check=True)
+        argv = cluster.nodes["s0"]["argv"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+
+
+def test_a_master_waits_though_a_standby_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "shared.manifest")
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby has indexed the corpus")
+    cluster.kill("m1")
+    restart_until_it_waits(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
 def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):
     cluster = up(3)
     cluster.epoch(0)

@@ -54,7 +54,7 @@ pub fn index_again(
     path: &Path,
     options: &IndexOptions,
 ) -> Result<Manifest, CorpusError> {
-    reshuffle_corpus::setting_aside(path, || index(location, path, options))
+    reshuffle_corpus::setting_aside(path, || index(location, path, options)).inspect(|_| note_as_chosen(path))
 }
 
 /// Checks a manifest that the user has named. The corpus is read only if it was made under other rules.
@@ -111,12 +111,17 @@ pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, Corpu
     })
 }
 
-/// Notes that a sender has made the manifest at this path, of the corpus as it found it. So nobody has chosen it.
+/// Notes that a node has made the manifest at this path, of the corpus as it found it. So nobody has chosen it.
 pub fn note_as_found(path: &Path, manifest: &Manifest) {
     let note = path.with_added_extension("as-found");
     _ = fs::remove_file(&note);
     // Without the note a master refuses that manifest, which harms no data.
     _ = File::create_new(note).and_then(|mut file| file.write_all(&manifest.digest()));
+}
+
+/// Somebody has now asked for the manifest at this path, whoever made it.
+pub fn note_as_chosen(path: &Path) {
+    _ = fs::remove_file(path.with_added_extension("as-found"));
 }
 
 /// Whether there is a sound manifest at this path that somebody may have chosen.

@@ -87,6 +87,7 @@ impl Cluster {
         let workers_before = folder.worker_count().or(described);
         let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
+        indexing::note_as_chosen(&folder.manifest());
         indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.

@@ -104,17 +104,23 @@ pub fn run(args: Args) -> Result<()> {
             return Ok(manifest);
         }
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
-        let index = || indexing::index(&corpus.location, &manifest_path, &options);
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
         let has_one = Manifest::open(&manifest_path).is_ok();
         let can_guess = has_one && !vouches;
+        let index = || {
+            indexing::index(&corpus.location, &manifest_path, &options).inspect(|made| {
+                if !has_one && args.corpus.names_a_manifest() {
+                    indexing::note_as_found(&manifest_path, made);
+                }
+            })
+        };
         let is_meant = |it: &&JobSpec| {
             vouches
                 && is_the_jobs_corpus
                 && args.launch.is_none()
                 && (it.seed, it.spare) == (job.seed, job.spare)
         };
-        // A --manifest of other samples asks for another job, unless a sender has made it, so a master that waits must
+        // A --manifest of other samples asks for another job, unless a node has made it, so a master that waits must
         // not make one. What lies in the cache may always be a sender's, of the corpus as it found it.
         let is_given = args.corpus.names_a_manifest() && indexing::is_chosen(&manifest_path);
         if !is_given && let Some(job) = recorded.as_ref().filter(is_meant) {
