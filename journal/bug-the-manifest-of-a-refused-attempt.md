@@ -27,6 +27,18 @@ To delete it on a refusal would not cover a kill before that, and would hash the
 
 **Test.** `test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest` in `tests/test_replacements.py`. The case is `up_refuses_a_corpus_that_was_put_back`.
 
+## An `--exclude` whose file was gone
+
+**How it showed.** The file that `--exclude '*.tmp'` had matched was cleaned up, and the head was then replaced. `run` refused the glob as a typo, and to drop it deleted the job. 0.1.0 resumed. Found by a tester of the operator's tools.
+
+**Cause.** Only a manifest showed that the glob had once matched, and the new head had none.
+
+**Fix.** `run` and `up` make the job's manifest in the same way as above, and take the glob if that gives the job that the folders hold.
+
+**Cost.** Machines that are all new still cannot tell it from a typo. Give them the job's `--manifest`, or make an empty file that the glob matches.
+
+**Tests.** `test_a_new_head_resumes_a_job_though_what_was_excluded_is_gone` in `tests/test_run.py`, and `test_up_resumes_with_no_manifest_though_what_was_excluded_is_gone` in `tests/test_replacements.py`. The case is `run_refuses_an_exclude_whose_file_is_gone`.
+
 ## A sender
 
 **How it showed.** A sender with no manifest waited beside a stray file. It was killed and started again, or a second one shared its cache. That one exited with 2, and the job still waited once the file was gone.

@@ -524,6 +524,17 @@ def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
         assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
 
 
+def test_up_resumes_with_no_manifest_though_what_was_excluded_is_gone(up, corpus, tmp_path):
+    (left_out := tmp_path / "corpus/upload.tmp").write_bytes(b"left out")
+    cluster = up(3, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    cluster.stop()
+    left_out.unlink()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    with Cluster(tmp_path / "corpus", cluster.run, 3, "--exclude", "*.tmp") as again:
+        assert_whole(again.epoch(1), corpus)
+
+
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):
     cluster = up(3)
     cluster.epoch(0)

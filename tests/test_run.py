@@ -695,6 +695,16 @@ def test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it(si
     assert train(site.launch("cb"), 1, corpus) == ["w0", "w1"]
 
 
+def test_a_new_head_resumes_a_job_though_what_was_excluded_is_gone(site, corpus, tmp_path):
+    (left_out := tmp_path / "corpus/upload.tmp").write_bytes(b"left out")
+    train(machines := site.launch("ab", "--exclude", "*.tmp"), 0, corpus)
+    finish(machines)
+    left_out.unlink()
+    shutil.rmtree(tmp_path / "cache")
+    assert_refused_by_all(site.launch("cb", "--exclude", "*.typo", command=["true"]), "matches nothing")
+    assert train(site.launch("cb", "--exclude", "*.tmp"), 1, corpus) == ["w0", "w1"]
+
+
 def test_the_folders_own_manifest_can_be_given(site, corpus):
     train(machines := site.launch("a"), 0, corpus)
     finish(machines)

@@ -69,9 +69,9 @@ impl RunFolder {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
         self.build_or_check(spec).or_else(|error| {
-            // If the job's was deleted, a start that was refused has left one of the corpus that it found.
+            // If the job's was deleted, a refused start may have left another, or an `--exclude` may match no more.
             let own = self.manifest();
-            let is_lost = |digest: &_| Manifest::open(&own).is_ok_and(|it| it.digest() != *digest);
+            let is_lost = |digest: &_| !Manifest::open(&own).is_ok_and(|it| it.digest() == *digest);
             let lost = self.recorded_corpus().filter(is_lost);
             lost.and_then(|digest| indexing::remake_from_the_corpus(spec, &own, digest)).ok_or(error)
         })

@@ -126,7 +126,8 @@ impl Launch {
             return Ok(());
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[]));
+        let running = EarlierJob { job: start.job, origin: Some(self.request().origin), machines: 1 };
+        let index = move || _ = send.send(launch.index(&Roles::default(), &[running]));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
@@ -430,6 +431,10 @@ impl Launch {
                          job that was begun on it and train on what is there"
                     )
                 }),
+                // What an `--exclude` matched may be gone by now.
+                CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
+                    Ok(self.remake(&corpus, &path, earlier_jobs).ok_or(error)?)
+                }
                 error => Err(error.into()),
             })?
         };
@@ -445,13 +450,14 @@ impl Launch {
         Ok(manifest)
     }
 
-    /// The manifest of a job that this line may mean, if the cache has another and the corpus gives the job's again.
-    /// A launch that was refused leaves that of the corpus as it found it.
+    /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
+    /// refused leaves the manifest of the corpus as it found it.
     fn remake(&self, corpus: &CorpusSpec, path: &Path, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
-        let (cached, request) = (Manifest::open(path).ok()?, self.request());
-        let in_etcd = self.job_in_etcd(&cached).unwrap_or_default();
+        let (cached, request) = (Manifest::open(path).ok(), self.request());
+        let in_etcd = cached.as_ref().and_then(|it| self.job_in_etcd(it).ok()?);
         let in_folders = earlier_jobs.iter().filter(|it| request.is_for(it.job, it.origin.as_ref()));
-        let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(|it| !self.resumes(it, &cached)));
+        let is_lacked = |job: &&EarlierJob| cached.as_ref().is_none_or(|it| !self.resumes(job, it));
+        let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(is_lacked));
         if others.is_empty() {
             return None;
         }
