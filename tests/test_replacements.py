@@ -195,7 +195,8 @@ def restart_until_it_waits(cluster, name):
     def waits():
         return cluster.log.read_text().count("waiting for the corpus")
 
-    cluster.kill(name)
+    if cluster.is_running(name):
+        cluster.kill(name)
     before = waits()
     cluster.restart(name)
     wait_until(lambda: waits() > before or cluster.exit_status(name) is not None, f"{name} waits or exits")
