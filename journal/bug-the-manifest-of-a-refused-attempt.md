@@ -14,6 +14,7 @@ To delete it on a refusal would not cover a kill before that, and would hash the
 **Cost.** If the cache's manifest is not of that job, the files that differ from it are hashed before a refusal.
 
 **Test.** `test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it` in `tests/test_run.py`. The case is `run_refuses_a_corpus_that_was_put_back`.
+At first it did not wait for an etcd that was late (`test_a_new_machine_waits_for_etcd_to_tell_that_a_corpus_was_put_back` in `tests/test_launch.py`).
 
 ## `up`
 
@@ -21,11 +22,11 @@ To delete it on a refusal would not cover a kill before that, and would hash the
 
 **Cause.** The refused start left its manifest and its corpus's name in the folder, and the next was held to those before any record was asked.
 
-**Fix.** If the folder's manifest refuses the corpus and is not the one that a master's or a worker's record names, `up` makes the record's again. A folder that has a record keeps the name of its corpus.
+**Fix.** If the corpus is refused and the folder lacks the manifest that a master's or a worker's record names, `up` makes the record's again. A folder that has a record keeps the name of its corpus.
 
 **Cost.** In that state, the files that differ are hashed before a refusal.
 
-**Test.** `test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest` in `tests/test_replacements.py`. The case is `up_refuses_a_corpus_that_was_put_back`.
+**Test.** `test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest` in `tests/test_replacements.py`. The cases are `up_refuses_a_corpus_that_was_put_back` and `up_believes_the_cache_over_its_record`.
 
 ## An `--exclude` whose file was gone
 

@@ -305,6 +305,21 @@ def test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray(site
     train([machine], 1, corpus)
 
 
+def test_a_new_machine_waits_for_etcd_to_tell_that_a_corpus_was_put_back(site, corpus, etcd, tmp_path):
+    flags = ("--etcd", etcd.url, "--etcd-job", "mine")
+    train(machines := site.launch("a", *flags), 0, corpus)
+    finish(machines)
+    (stray := tmp_path / "corpus/stray").write_bytes(b"stray")
+    cache = {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], env=os.environ | cache, check=True)
+    stray.unlink()
+    etcd.kill()
+    [machine] = site.launch("b", *flags)
+    machine.await_line("waiting for etcd")
+    etcd.start()
+    train([machine], 1, corpus)
+
+
 def test_the_next_experiment_takes_over_the_name_of_a_launch_whose_head_was_stopped_first(site, corpus, etcd):
     flags = ["--etcd", etcd.url, "--etcd-job", "mine", "--masters", 2, "--senders", 2]
     train(job := site.launch("ab", *flags), 0, corpus)

@@ -425,7 +425,7 @@ impl Launch {
             )?
         } else {
             indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
-                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs).with_context(|| {
+                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
                     format!(
                         "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
                          job that was begun on it and train on what is there"
@@ -433,7 +433,7 @@ impl Launch {
                 }),
                 // What an `--exclude` matched may be gone by now.
                 CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
-                    Ok(self.remake(&corpus, &path, earlier_jobs).ok_or(error)?)
+                    Ok(self.remake(&corpus, &path, earlier_jobs)?.ok_or(error)?)
                 }
                 error => Err(error.into()),
             })?
@@ -452,16 +452,24 @@ impl Launch {
 
     /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
     /// refused leaves the manifest of the corpus as it found it.
-    fn remake(&self, corpus: &CorpusSpec, path: &Path, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
+    fn remake(
+        &self,
+        corpus: &CorpusSpec,
+        path: &Path,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<Option<Manifest>> {
         let (cached, request) = (Manifest::open(path).ok(), self.request());
-        let in_etcd = cached.as_ref().and_then(|it| self.job_in_etcd(it).ok()?);
-        let in_folders = earlier_jobs.iter().filter(|it| request.is_for(it.job, it.origin.as_ref()));
-        let is_lacked = |job: &&EarlierJob| cached.as_ref().is_none_or(|it| !self.resumes(job, it));
-        let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(is_lacked));
-        if others.is_empty() {
-            return None;
+        let mut jobs = earlier_jobs.to_vec();
+        jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
+        if let Some(cached) = &cached {
+            let matters = jobs.is_empty() && self.args.etcd_job.is_some();
+            jobs.extend(self.job_in_etcd(cached, || matters)?);
+            jobs.retain(|it| !self.resumes(it, cached));
         }
-        indexing::remake_if(corpus, path, |now| others.iter().any(|it| self.resumes(it, now)))
+        if jobs.is_empty() {
+            return Ok(None);
+        }
+        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
@@ -472,7 +480,9 @@ impl Launch {
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let is_new = resumed.is_empty() && !self.is_in_etcd(corpus, given)?;
+        let would_refuse_a_new_job = || indexing::check_files(corpus, given, Strays::Refuse, false).is_err();
+        let is_new = resumed.is_empty()
+            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
         let here = self.request().origin;
         let origins = Vec::from_iter(
@@ -515,28 +525,22 @@ impl Launch {
         Ok(indexing::stage(corpus, given)?)
     }
 
-    /// Whether etcd has this manifest's job. A sender's machine may never reach etcd, so that is waited for only if the
-    /// corpus would not do for a new job.
-    fn is_in_etcd(&self, corpus: &CorpusSpec, given: &Manifest) -> Result<bool> {
-        let would_do = LazyCell::new(|| indexing::check_files(corpus, given, Strays::Refuse, false).is_ok());
-        let mut wait = Wait::new(self.args.launch_timeout);
-        loop {
-            match self.job_in_etcd(given) {
-                Ok(job) => return Ok(job.is_some_and(|it| self.resumes(&it, given))),
-                Err(_) if *would_do => return Ok(false),
-                Err(line) => wait.go_on(&format!("etcd; {line}"))?,
-            }
-            thread::sleep(ASK_AGAIN_AFTER);
-        }
-    }
-
-    /// What etcd has under the name of this line's job. New machines know of the job in no other way.
-    fn job_in_etcd(&self, manifest: &Manifest) -> Result<Option<EarlierJob>, String> {
+    /// What etcd has under the name of this line's job. New machines know of the job in no other way. A sender's
+    /// machine may never reach etcd, so that is waited for only if its answer `matters`.
+    fn job_in_etcd(&self, manifest: &Manifest, matters: impl FnOnce() -> bool) -> Result<Option<EarlierJob>> {
         if !self.args.has_etcd() {
             return Ok(None);
         }
-        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id()).map_err(|error| error.to_string())?;
-        let spec = etcd.at_any_member(Etcd::record)?.map(|record| record.state.spec);
+        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id())?;
+        let (matters, mut wait) = (LazyCell::new(matters), Wait::new(self.args.launch_timeout));
+        let spec = loop {
+            match etcd.at_any_member(Etcd::record) {
+                Ok(record) => break record.map(|it| it.state.spec),
+                Err(line) if *matters => wait.go_on(&format!("etcd; {line}"))?,
+                Err(_) => break None,
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+        };
         Ok(spec.map(|it| EarlierJob {
             job: Job { id: it.id(), scheme: it.scheme },
             origin: None,
