@@ -20,6 +20,7 @@ The test is `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_
 
 **A corpus below the mount point.** That held only if `--corpus` was the mount point itself: `/mnt/train` did not exist, and the resume exited with 2. Found by a tester of the operator's tools (case `corpus_below_an_empty_mount_point`).
 Now a folder that is missing counts as away, if a machine remembers that the job had that path. Any other path is still refused as a typo. Nothing is staged ahead while the corpus is away.
+Such a launch notes the path with no link followed, which at first made the corpus look moved once it was back (case `unmounted_launch_makes_the_corpus_look_moved`).
 The test is `test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted`.
 
 **Still open.** It exits with 2 if the bare mount point holds any file, where 0.1.0 resumed (`test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file`).

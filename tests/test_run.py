@@ -656,7 +656,11 @@ def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmoun
     finish(machines)
     (mount / "corpus").rename(tmp_path / "unmounted")
     assert_refused_by_all(site.launch("a", "--manifest", "manifest", "--corpus", "mount/typo"), "typo")
-    train(site.launch("a", "--manifest", "manifest", "--corpus", path), 1, corpus)
+    train(machines := site.launch("a", "--manifest", "manifest", "--corpus", path), 1, corpus)
+    finish(machines)
+    # The corpus has not moved, so the job may go on beside a stray file.
+    ((tmp_path / "unmounted").rename(mount / "corpus") / "stray").write_bytes(b"stray")
+    train(site.launch("a", "--manifest", "manifest", "--corpus", path), 2, corpus)
 
 
 def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):
