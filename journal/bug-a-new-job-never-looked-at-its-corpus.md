@@ -8,7 +8,7 @@ Where JSONL shards had been rewritten, the new job got the old rows from the sta
 **Fix.** Every launch makes it. A new job, or a line with `--new-job`, also refuses a file that the manifest does not name. A job that the folders or etcd hold resumes as before, beside a stray file or with its corpus away.
 A new job hashes files with new times only if rows are staged already. Otherwise its senders read and check every sample, so a file that has changed and kept its size makes the job wait, and name it.
 
-**Cost.** A listing at the start of a job, for which the store must be up. A staged copy of the corpus with new times is hashed once.
+**Cost.** A listing at the start of a job, for which the store must be up, and the keys must allow it. A staged copy of the corpus with new times is hashed once.
 A requeue on machines that are all new, with no etcd, looks the same as a new job, and is refused beside a stray file. Move the file away, or give `--senders 0` and start a sender by hand. `--exclude` would make another job.
 
 **Tests.** `test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest` and the three after it in `tests/test_run.py`, and `test_new_machines_resume_a_job_in_etcd_with_its_manifest_beside_a_stray` in `tests/test_launch.py`.

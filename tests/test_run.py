@@ -16,6 +16,7 @@ import reshuffle
 from cluster import free_port, is_running, wait_until, write_corpus
 from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
+from web_store import serving
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 # Like torchrun, it starts a process in a session of its own. That one ignores SIGTERM.
@@ -661,6 +662,21 @@ def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmoun
     # The corpus has not moved, so the job may go on beside a stray file.
     ((tmp_path / "unmounted").rename(mount / "corpus") / "stray").write_bytes(b"stray")
     train(site.launch("a", "--manifest", "manifest", "--corpus", path), 2, corpus)
+
+
+def test_a_job_with_a_manifest_resumes_with_keys_that_may_not_list_its_bucket(site, folder, monkeypatch):
+    (folder / "bucket").mkdir()
+    for key, sample in (corpus := {"a.bin": b"a" * 2000, "b.bin": b"b" * 2000}).items():
+        (folder / "bucket" / key).write_bytes(sample)
+    with serving(folder) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        subprocess.run(["reshuffle", "index", "s3://bucket", "--manifest", folder / "manifest"], check=True)
+        flags = ("--corpus", "s3://bucket", "--manifest", folder / "manifest")
+        train(machines := site.launch("a", *flags), 0, corpus)
+        finish(machines)
+        server.may_list = False
+        train(site.launch("a", *flags), 1, corpus)
 
 
 def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):

@@ -20,7 +20,7 @@ def serving(root, signature=None, has_ranges=True, versions=("ETag", "Last-Modif
     """
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.root, server.signature, server.has_ranges = root, signature, has_ranges
-        server.versions, server.tamper = versions, lambda *reply: reply
+        server.versions, server.tamper, server.may_list = versions, lambda *reply: reply, True
         server.url, server.bytes_sent, server.lock = (
             f"http://127.0.0.1:{server.server_port}",
             0,
@@ -42,6 +42,8 @@ class _Handler(BaseHTTPRequestHandler):
             self._reply(403, f"<Error><Code>AuthenticationFailed</Code>{self.path}</Error>".encode())
         elif query.get("comp") == "list":
             self._reply(200, _blob_listing(path, query.get("prefix", ""), query.get("marker", "")))
+        elif "list-type" in query and not self.server.may_list:
+            self._reply(403, b"<Error><Code>AccessDenied</Code></Error>")
         elif "list-type" in query:
             self._reply(200, _first_objects(path))
         elif path.is_file():

@@ -10,6 +10,7 @@ use reshuffle_plan::SampleId;
 
 use crate::{Rules, key::printable};
 
+pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
 pub(crate) const REPLACE_OR_REPACK: &str =
     "replace it with a whole copy, or pack it again with tar's default blocking factor";
@@ -91,6 +92,11 @@ impl CorpusError {
     /// Whether the same call is worth making again after a pause.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable { .. })
+    }
+
+    /// Whether a store has turned the credentials down.
+    pub fn is_denied(&self) -> bool {
+        matches!(self, Self::Unusable { problem, .. } if problem.starts_with(DENIED))
     }
 
     /// Whether the same call may succeed once somebody has put a file back, made it readable, or made room.

@@ -504,7 +504,7 @@ impl Launch {
                 Some(format!("{corpus} does not exist"))
             }
             _ if must_be_there => None,
-            (Err(error), _) if error.is_transient() => Some(error.to_string()),
+            (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
             (Err(_), Location::Folder(folder)) if is_empty(folder) => {
                 Some(format!("{} is empty", corpus.location))
             }
@@ -515,6 +515,10 @@ impl Launch {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
+            // Keys that may not list the corpus may still read it.
+            if outcome.is_err_and(|it| it.is_denied()) {
+                indexing::stage(corpus, given)?;
+            }
             return Ok(());
         }
         outcome.map_err(|error| match error {

@@ -6,7 +6,7 @@ use std::error::Error;
 
 use object_store::client::HttpError;
 
-use crate::{CorpusError, key::printable, object_url::Store};
+use crate::{CorpusError, error::DENIED, key::printable, object_url::Store};
 
 /// Parts of the URLs at which the three clouds' machines hand out credentials.
 const METADATA_SERVICES: [&str; 3] = ["/latest/api/token", "/computeMetadata/", "/metadata/identity/"];
@@ -84,7 +84,7 @@ impl Failure {
                 CorpusError::unusable(name, "cannot be read: found no credentials", credentials_remedy(store))
             }
             Some(401 | 403) => {
-                CorpusError::unusable(name, format!("was refused with {cause}"), credentials_remedy(store))
+                CorpusError::unusable(name, format!("{DENIED} {cause}"), credentials_remedy(store))
             }
             Some(408 | 429 | 500..) => CorpusError::Unavailable { name, cause },
             None if self.is_network => CorpusError::Unavailable { name, cause },
