@@ -137,6 +137,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)
 - [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
+- [An epoch never ended under `drop_last`](bug-drop-last-never-ended-an-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
@@ -155,6 +156,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
+- [The Trainer's evaluation replaced labels, and kept an old collator](bug-the-trainer-replaced-labels.md)
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
@@ -317,6 +319,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
+- [Congestion passed for a loss that no cut cures](bug-congestion-was-put-up-with.md): other senders hid a sender's cuts
 - [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 - [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
