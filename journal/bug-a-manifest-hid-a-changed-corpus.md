@@ -20,7 +20,8 @@ The test is `test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_
 
 **A corpus below the mount point.** That held only if `--corpus` was the mount point itself: `/mnt/train` did not exist, and the resume exited with 2. Found by a tester of the operator's tools (case `corpus_below_an_empty_mount_point`).
 Now a folder that is missing counts as away, if a machine remembers that the job had that path. Any other path is still refused as a typo. Nothing is staged ahead while the corpus is away.
-Such a launch notes the path with no link followed, which at first made the corpus look moved once it was back (case `unmounted_launch_makes_the_corpus_look_moved`).
+Such a launch can follow no link, so it keeps the place that the last one noted, or the corpus would look moved once it is back (case `unmounted_launch_makes_the_corpus_look_moved`).
+To compare that note with the path as typed instead let a link to a larger corpus through (case `folder_replaced_by_a_link_to_a_larger_corpus`, and `test_a_manifest_does_not_hide_that_a_link_to_a_larger_corpus_has_taken_its_place`).
 The test is `test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted`.
 
 **Keys that may not list.** 0.1.0 ran with a manifest and keys that could only get objects, and such a job was refused at its resume. Found by a tester of the corpus (case `new_job_needs_to_list_its_bucket`).

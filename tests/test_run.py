@@ -575,6 +575,15 @@ def test_a_manifest_left_in_the_line_does_not_pass_the_last_corpus_off_as_the_ne
         assert_refused_by_all(site.launch("ab", *flags, command=["true"]), "--manifest")
 
 
+def test_a_manifest_does_not_hide_that_a_link_to_a_larger_corpus_has_taken_its_place(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)
+    finish(machines)
+    ((tmp_path / "corpus").rename(tmp_path / "next") / "new").write_bytes(b"new")
+    (tmp_path / "corpus").symlink_to("next")
+    assert_refused_by_all(site.launch("a", "--manifest", "manifest", command=["true"]), "was added")
+
+
 @pytest.mark.parametrize("change", ["rewritten", "removed"])
 def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus, tmp_path, change):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)

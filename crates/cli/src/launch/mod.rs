@@ -44,6 +44,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use reshuffle_corpus::Location;
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
@@ -53,7 +54,7 @@ use self::{
     keeper::Signals,
     meeting::Meeting,
     place::Place,
-    rendezvous::protocol::{LastLaunch, Stage, Start},
+    rendezvous::protocol::{Job, LastLaunch, Origin, Stage, Start},
     session::Session,
 };
 use crate::{corpus::CorpusSpec, host, logging};
@@ -125,10 +126,18 @@ impl Launch {
         outcome
     }
 
+    /// No link can be followed to a corpus that is missing, so then the same line keeps the place that it had.
+    fn origin_of(&self, job: Job) -> Origin {
+        let ours = self.request().origin;
+        let is_missing = matches!(&self.args.corpus, Location::Folder(folder) if !folder.exists());
+        let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
+        last.and_then(|last| last.origin.clone()).filter(|it| it.typed == ours.typed).unwrap_or(ours)
+    }
+
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
         let Start { launch: id, job, worker, members, masters, follows, handovers, .. } = start.clone();
-        let (rank, origin, evicts) = (self.place.rank, Some(self.request().origin), self.evicts());
+        let (rank, origin, evicts) = (self.place.rank, Some(self.origin_of(job)), self.evicts());
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
         let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
         let before = self.folder.last_launch().filter(|last| last.id == id && last.worker == worker);

@@ -488,9 +488,7 @@ impl Launch {
         let origins = Vec::from_iter(
             resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
         );
-        // A launch that found the corpus missing has noted its path with no link followed.
-        let has_moved = !origins.is_empty()
-            && origins.iter().all(|it| it.corpus != here.corpus && it.corpus != here.typed);
+        let has_moved = !origins.is_empty() && origins.iter().all(|it| it.corpus != here.corpus);
         let must_be_there = is_new || has_moved;
         let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
         let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
