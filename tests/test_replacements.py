@@ -195,7 +195,8 @@ def restart_until_it_waits(cluster, name):
     def waits():
         return cluster.log.read_text().count("waiting for the corpus")
 
-    cluster.kill(name)
+    if cluster.is_running(name):
+        cluster.kill(name)
     before = waits()
     cluster.restart(name)
     wait_until(lambda: waits() > before or cluster.exit_status(name) is not None, f"{name} waits or exits")
@@ -459,6 +460,40 @@ def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corp
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
+@pytest.mark.parametrize("chooser", ["up", "index"])
+def test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it(
+    up, corpus, tmp_path, chooser
+):
+    cluster = up(3)
+    cluster.epoch(0)
+    (manifest := Path(flag(cluster, "s0", "--manifest"))).unlink()
+    add_a_file(corpus, folder := tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    if chooser == "up":
+        cluster.stop()
+        argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
+    else:
+        cluster.kill("s0")
+        subprocess.run(["reshuffle", "index", folder, "--manifest", manifest], check=True)
+        argv = cluster.nodes["s0"]["argv"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+
+
+def test_a_master_waits_though_a_standby_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "shared.manifest")
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby has indexed the corpus")
+    cluster.kill("m1")
+    restart_until_it_waits(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
 def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):
     cluster = up(3)
     cluster.epoch(0)
@@ -488,6 +523,17 @@ def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
     undo()
     with Cluster(tmp_path / "corpus", cluster.run, 3) as again:
         assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
+
+
+def test_up_resumes_with_no_manifest_though_what_was_excluded_is_gone(up, corpus, tmp_path):
+    (left_out := tmp_path / "corpus/upload.tmp").write_bytes(b"left out")
+    cluster = up(3, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    cluster.stop()
+    left_out.unlink()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    with Cluster(tmp_path / "corpus", cluster.run, 3, "--exclude", "*.tmp") as again:
+        assert_whole(again.epoch(1), corpus)
 
 
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):

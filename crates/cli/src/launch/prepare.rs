@@ -2,6 +2,7 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
+    cell::LazyCell,
     panic,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -125,7 +126,8 @@ impl Launch {
             return Ok(());
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[]));
+        let running = EarlierJob { job: start.job, origin: Some(self.request().origin), machines: 1 };
+        let index = move || _ = send.send(launch.index(&Roles::default(), &[running]));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
@@ -423,12 +425,16 @@ impl Launch {
             )?
         } else {
             indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
-                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs).with_context(|| {
+                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
                     format!(
                         "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
                          job that was begun on it and train on what is there"
                     )
                 }),
+                // What an `--exclude` matched may be gone by now.
+                CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
+                    Ok(self.remake(&corpus, &path, earlier_jobs)?.ok_or(error)?)
+                }
                 error => Err(error.into()),
             })?
         };
@@ -444,17 +450,26 @@ impl Launch {
         Ok(manifest)
     }
 
-    /// The manifest of a job that this line may mean, if the cache has another and the corpus gives the job's again.
-    /// A launch that was refused leaves that of the corpus as it found it.
-    fn remake(&self, corpus: &CorpusSpec, path: &Path, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
-        let (cached, request) = (Manifest::open(path).ok()?, self.request());
-        let in_etcd = self.job_in_etcd(&cached);
-        let in_folders = earlier_jobs.iter().filter(|it| request.is_for(it.job, it.origin.as_ref()));
-        let others = Vec::from_iter(in_folders.chain(&in_etcd).filter(|it| !self.resumes(it, &cached)));
-        if others.is_empty() {
-            return None;
+    /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
+    /// refused leaves the manifest of the corpus as it found it.
+    fn remake(
+        &self,
+        corpus: &CorpusSpec,
+        path: &Path,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<Option<Manifest>> {
+        let (cached, request) = (Manifest::open(path).ok(), self.request());
+        let mut jobs = earlier_jobs.to_vec();
+        jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
+        if let Some(cached) = &cached {
+            let matters = jobs.is_empty() && self.args.etcd_job.is_some();
+            jobs.extend(self.job_in_etcd(cached, || matters)?);
+            jobs.retain(|it| !self.resumes(it, cached));
         }
-        indexing::remake_if(corpus, path, |now| others.iter().any(|it| self.resumes(it, now)))
+        if jobs.is_empty() {
+            return Ok(None);
+        }
+        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
@@ -465,8 +480,9 @@ impl Launch {
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let is_new =
-            resumed.is_empty() && !self.job_in_etcd(given).is_some_and(|it| self.resumes(&it, given));
+        let would_refuse_a_new_job = || indexing::check_files(corpus, given, Strays::Refuse, false).is_err();
+        let is_new = resumed.is_empty()
+            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
         let here = self.request().origin;
         let origins = Vec::from_iter(
@@ -486,7 +502,7 @@ impl Launch {
                 Some(format!("{corpus} does not exist"))
             }
             _ if must_be_there => None,
-            (Err(error), _) if error.is_transient() => Some(error.to_string()),
+            (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
             (Err(_), Location::Folder(folder)) if is_empty(folder) => {
                 Some(format!("{} is empty", corpus.location))
             }
@@ -497,6 +513,10 @@ impl Launch {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
+            // Keys that may not list the corpus may still read it.
+            if outcome.is_err_and(|it| it.is_denied()) {
+                indexing::stage(corpus, given)?;
+            }
             return Ok(());
         }
         outcome.map_err(|error| match error {
@@ -509,12 +529,27 @@ impl Launch {
         Ok(indexing::stage(corpus, given)?)
     }
 
-    /// What etcd has under the name of this line's job, if it answers. New machines know of the job in no other way.
-    fn job_in_etcd(&self, manifest: &Manifest) -> Option<EarlierJob> {
-        let id = self.args.job.spec(manifest).id();
-        let etcd = self.args.has_etcd().then(|| self.args.etcd_of(id).ok())??;
-        let spec = etcd.at_any_member(Etcd::record).ok()??.state.spec;
-        Some(EarlierJob { job: Job { id: spec.id(), scheme: spec.scheme }, origin: None, machines: 0 })
+    /// What etcd has under the name of this line's job. New machines know of the job in no other way. A sender's
+    /// machine may never reach etcd, so that is waited for only if its answer `matters`.
+    fn job_in_etcd(&self, manifest: &Manifest, matters: impl FnOnce() -> bool) -> Result<Option<EarlierJob>> {
+        if !self.args.has_etcd() {
+            return Ok(None);
+        }
+        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id())?;
+        let (matters, mut wait) = (LazyCell::new(matters), Wait::new(self.args.launch_timeout));
+        let spec = loop {
+            match etcd.at_any_member(Etcd::record) {
+                Ok(record) => break record.map(|it| it.state.spec),
+                Err(line) if *matters => wait.go_on(&format!("etcd; {line}"))?,
+                Err(_) => break None,
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+        };
+        Ok(spec.map(|it| EarlierJob {
+            job: Job { id: it.id(), scheme: it.scheme },
+            origin: None,
+            machines: 0,
+        }))
     }
 
     fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
