@@ -550,6 +550,66 @@ fn the_few_go_on_only_by_force_if_all_of_them_have_lost_the_last_release() {
     }
 }
 
+/// A master that has left only `w0` of three, and has lost all its links. Also the copy that they were sent.
+fn alone_after_a_removal(is_confirmed: bool) -> (Stage, JobState) {
+    let mut stage = leading(3);
+    stage.say(OPERATOR, &change(&[], &["w1", "w2"], false));
+    for link in [W0, W1].into_iter().filter(|_| is_confirmed) {
+        stage.say(link, &stage.having_saved(link));
+    }
+    let copy = JobState { roster: stage.roster_of(W0), ..record().state };
+    [W0, W1, W2].into_iter().for_each(|link| stage.hang_up(link));
+    (stage, copy)
+}
+
+/// Once `w0` and the next ones have restarted with these copies, and the other master has answered.
+fn leads_after_restarts(mut stage: Stage, copies: &[Option<&JobState>]) -> bool {
+    let links = &[RESTARTED, LinkId(22), LinkId(23)][..copies.len()];
+    for ((&link, copy), name) in links.iter().zip(copies).zip(["w0", "w1", "w2"]) {
+        stage.greet_as(link, name, remembering(copy.cloned(), None), listing_two(Voter::default()));
+    }
+    stage.report_roll_call(links, answered());
+    (0..3).for_each(|_| stage.answer_polls(links));
+    stage.status().leads
+}
+
+#[test]
+fn no_empty_disk_removed_machine_or_disk_from_before_the_removal_vouches_for_the_few() {
+    let (before, after) = (record().state, alone_after_a_removal(true).1);
+    let (before, after) = (Some(&before), Some(&after));
+    let cases: [(bool, &[_]); 7] = [
+        (true, &[None, None]),
+        (true, &[None, after]),
+        (true, &[None, after, after]),
+        (true, &[before]),
+        (true, &[before, after]),
+        (false, &[None, None]),
+        (false, &[None, after]),
+    ];
+    let led = cases.map(|(is_confirmed, it)| leads_after_restarts(alone_after_a_removal(is_confirmed).0, it));
+    assert_eq!(led, [false; 7]);
+}
+
+#[test]
+fn a_power_cut_before_any_worker_has_saved_a_removal_takes_no_force() {
+    let copy = record().state;
+    assert!(leads_after_restarts(alone_after_a_removal(false).0, &[Some(&copy); 2]));
+    assert!(leads_after_restarts(alone_after_a_removal(false).0, &[None, Some(&copy), Some(&copy)]));
+}
+
+#[test]
+fn the_one_that_is_left_may_lose_its_disk_while_those_removed_run_on() {
+    let (mut stage, copy) = alone_after_a_removal(true);
+    let links = [RESTARTED, LinkId(22), LinkId(23)];
+    stage.greet_as(links[0], "w0", WORKER, listing_two(Voter::default()));
+    for (link, name) in [(links[1], "w1"), (links[2], "w2")] {
+        stage.greet_as(link, name, remembering(Some(copy.clone()), None), listing_two(caught_up_in(RUN, 1)));
+    }
+    stage.report_roll_call(&links, answered());
+    (0..3).for_each(|_| stage.answer_polls(&links));
+    assert!(stage.status().leads);
+}
+
 #[test]
 fn the_few_go_on_after_a_power_cut_that_has_left_one_of_them_its_folder() {
     let mut stage = Stage::start(config(5), Some(record_of(5)), AnyLedger { is_shared: false });

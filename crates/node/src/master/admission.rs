@@ -11,6 +11,7 @@ use reshuffle_wire::{
 use super::{
     Master,
     callers::{Applicant, Caller, Node, NodeKind, Told, Votes, clipped},
+    quorum::Electorate,
     record::difference,
     roster::PendingChange,
 };
@@ -159,9 +160,10 @@ impl Master {
                 if let Some(voided) = voter.voided {
                     self.take_void(now, voided, out);
                 }
+                let brought_a_few = remembered.as_ref().is_some_and(|it| Electorate::of(it).leaves_a_few());
                 let (brought_run, brought_progress) =
                     remembered.map(|it| (it.roster.run, it.progress())).unzip();
-                let mut votes = Votes { brought_run, brought_progress, ..Votes::of(&voter) };
+                let mut votes = Votes { brought_run, brought_progress, brought_a_few, ..Votes::of(&voter) };
                 votes.may_have_a_twin =
                     !knows_the_job || !self.ledger.is_shared() && term_seen <= self.voided_term();
                 let folder_secret = voter.folder_secret;

@@ -98,6 +98,8 @@ pub struct Votes {
     pub brought_run: Option<RunId>,
     /// How far its copy of the record had got as it came.
     pub brought_progress: Option<Progress>,
+    /// In that copy, an operator had left under half of the voters.
+    pub brought_a_few: bool,
     /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
     pub is_cleared: bool,
     /// The last process to vote under its name may have had another folder, and so may still run.

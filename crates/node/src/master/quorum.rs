@@ -94,6 +94,11 @@ impl Electorate {
         self.required == self.voters
     }
 
+    /// Whether an operator has left under half of the voters.
+    pub fn leaves_a_few(&self) -> bool {
+        self.kept_against_half().is_lt()
+    }
+
     /// How many of the voters an operator has left, against half of them.
     pub fn kept_against_half(&self) -> Ordering {
         (self.required.intersection(&self.voters).count() * 2).cmp(&self.voters.len())

@@ -17,7 +17,12 @@ use reshuffle_wire::{
     election::{RollCall, Standing, Voided},
 };
 
-use super::{Master, callers::clipped, election::MAX_COUNT, quorum::Witness};
+use super::{
+    Master,
+    callers::{WorkerSlot, clipped},
+    election::MAX_COUNT,
+    quorum::Witness,
+};
 use crate::{Action, Exit, Outbox, Time, machine::ms};
 
 /// Time enough for a worker that knows as much as the standby to come.
@@ -176,18 +181,25 @@ impl Master {
     /// If so, a master's answer settles nothing: they may come to it a moment later. They elect nobody once they
     /// know that they were removed.
     fn majority_may_be_elsewhere(&self, now: Time) -> bool {
-        let heard = self.workers.values().filter(|slot| slot.rights.is_voter && slot.is_live(now)).count();
+        let (has_shrunk, is_confirmed) =
+            (self.electorate.leaves_a_few(), self.record.is_minority_confirmed());
+        let live = self.workers.values().filter(|slot| slot.is_live(now));
+        let mut heard = live.filter(|slot| !has_shrunk || self.remembers(slot, is_confirmed));
         self.witness() == Witness::Workers
-            && heard * 2 < self.electorate.voters().len()
-            && !(self.record.is_minority_confirmed() && self.one_of_the_few_remembers(now))
+            && heard.clone().filter(|slot| slot.rights.is_voter).count() * 2 < self.electorate.voters().len()
+            && !(is_confirmed && heard.any(|slot| slot.rights.is_required))
     }
 
-    /// Only their copies would show that the rest have been added back at another master. One that was welcomed has
-    /// been told the record by this one.
-    fn one_of_the_few_remembers(&self, now: Time) -> bool {
-        let progress = self.record.state.progress();
-        let mut few = self.workers.values().filter(|slot| slot.rights.is_required && slot.is_live(now));
-        few.any(|slot| slot.told.welcome || slot.votes.brought_progress == Some(progress))
+    /// Whether it would show that the few have gone on at another master, with workers added back or new ones.
+    /// One that was welcomed has run throughout, or has been told the record by this master.
+    fn remembers(&self, slot: &WorkerSlot, is_removal_confirmed: bool) -> bool {
+        let (theirs, ours) = (slot.votes.brought_progress, self.record.state.progress());
+        slot.told.welcome
+            || match is_removal_confirmed {
+                // One of the few had saved it, and those removed need have heard of nothing since.
+                true => slot.rights.is_required && slot.votes.brought_a_few && theirs == Some(ours),
+                false => theirs.map_or(0, |it| it.serial) == ours.serial,
+            }
     }
 
     pub(super) fn master_ahead(&self, now: Time) -> Option<(String, Time)> {

@@ -178,7 +178,7 @@ impl Master {
         // left behind must not overrule them with more releases.
         let (live, witness) = (self.workers.values().filter(|slot| slot.is_live(now)), self.witness());
         let leaves_some_behind = self.unconfirmed.values().any(|it| it.is_forced || !it.removed.is_empty());
-        let rests_on_the_word = self.electorate.kept_against_half().is_lt()
+        let rests_on_the_word = self.electorate.leaves_a_few()
             || leaves_some_behind && !self.electorate.is_majority(live.clone(), Witness::Workers);
         let begins_generation = rests_on_the_word
             && self.electorate.is_quorum(live.filter(|slot| slot.rights.is_required), witness);
@@ -262,7 +262,7 @@ impl Master {
 
     /// Whichever master made the removal, since those who were removed may be switched off at any time.
     pub(super) fn confirm_minority(&mut self, out: &mut Outbox) {
-        let is_open = !self.electorate.is_whole() && self.electorate.kept_against_half().is_lt();
+        let is_open = !self.electorate.is_whole() && self.electorate.leaves_a_few();
         if is_open && !self.record.is_minority_confirmed() && self.is_roster_safe() {
             self.record.confirm_minority();
             self.save(out);
