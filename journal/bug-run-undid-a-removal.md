@@ -19,7 +19,11 @@ Each saw just what it would if the joining had been lost, which it must repeat. 
 Now the master decides. It remembers which process was removed, since a replacement takes the name, and `run` asks by a request of its own, which passes over that process. The newcomer's `run` then exits with 2 after 10 s.
 The tests are `test_*_a_newcomer_that_was_removed_*` and `test_a_newcomer_that_was_removed_*` in `tests/test_launch.py`.
 
-**Still open.** That memory lasts as long as both processes. If the master or the newcomer's worker restarts before the newcomer's `run` has left, a machine that missed the joining may still repeat it
+**Before its worker had called.** A tester of the operator's tools had a machine reboot, get its name back, and hang at once. It was removed, woke, and was added: the master had never seen that process (`removed_while_it_hung_at_its_start`).
+But a master's machine sees the joining while the name is a member's or an evicted one's, and only an operator takes it off both lists. It now takes that as the end of the joining
+(`test_a_machine_that_was_removed_while_it_hung_before_its_worker_had_called_stays_out`). The cost: a removal that was meant for a dead machine also keeps out a successor that has been given its name already. That one's `run` ends after `--launch-timeout`, and can be started again.
+
+**Still open.** A master's `run` that has not looked between the joining and the removal, as it does every second, has only the master's memory to go by. That lasts as long as both processes, and lacks a worker that has yet to call. If the master or the newcomer's worker restarts before the newcomer's `run` has left, a machine that missed the joining may still repeat it
 (`test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted`). A fix needs the roster to list the joinings that it has taken, which changes every worker's record. That has not been tried.
 
 **Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`, `standby_adds_a_removed_newcomer`.

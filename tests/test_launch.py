@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import record_elastic
-from cluster import free_port, wait_until
+from cluster import PATIENCE_S, free_port, wait_until
 from etcd_server import Etcd
 from launches import assert_refused_by_all, family, finish, train, write_as_the_first_release
 from training_record import assert_each_once
@@ -492,6 +492,34 @@ def test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted(s
     machines[1].process.send_signal(signal.SIGCONT)
     time.sleep(15)
     assert "w3" not in members_at(masters)
+
+
+def test_a_machine_that_was_removed_while_it_hung_before_its_worker_had_called_stays_out(site, corpus):
+    def start(rank):
+        flags = ["--machines", "3:5", "--machine-rank", rank, "--evict-after", "10m"]
+        return site.start("abcde"[rank], *flags, PET_RDZV_CONF="last_call_timeout=1")
+
+    def presence():
+        return next((it["presence"] for it in head.status()["workers"] if it["name"] == "w3"), None)
+
+    train(machines := [start(rank) for rank in range(3)], 0, corpus)
+    head, fourth = machines[0], start(3)
+    wait_until(lambda: "keep-command" in fourth.nodes(), "the fourth has begun")
+    fourth.cut_power()
+    again, deadline = start(3), time.monotonic() + PATIENCE_S
+    while "this machine is w3" not in again.log.read_text():
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+    again.process.send_signal(signal.SIGSTOP)
+    again.signal_all(signal.SIGSTOP)
+    # Once a later one has been added, the head's `run` has seen that this one was joining.
+    start(4)
+    wait_until(lambda: "w4" in head.status()["members"], "the fifth is a member")
+    subprocess.run(["reshuffle", "members", head.dir, "remove", "w3"], check=True)
+    again.signal_all(signal.SIGCONT)
+    wait_until(lambda: presence() == "live" or again.process.poll() is not None, "it is back")
+    time.sleep(4)  # `run` looks every second
+    assert "w3" not in head.status()["members"]
 
 
 def test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out(site, corpus):

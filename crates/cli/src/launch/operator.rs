@@ -105,10 +105,12 @@ pub struct Operator {
     count: MachineCount,
     /// Until it has been told where the launch's masters are.
     etcd: Option<Etcd>,
-    /// The incarnations of the machines that came later and have been made members.
+    /// The incarnations of the machines that came later and have been made members, or removed since.
     added: BTreeSet<u64>,
     /// The machines that were joining at the last look.
     joining: BTreeSet<u64>,
+    /// The machines that were joining while the job had their names, as members or as evicted.
+    named: BTreeSet<u64>,
     /// Those whose joining has yet to be confirmed, though the master may list them.
     unconfirmed: Vec<String>,
 }
@@ -122,8 +124,9 @@ impl Operator {
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
         let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;
-        let (added, joining, unconfirmed) = Default::default();
-        Ok(Self { launch: record, security, count: launch.place.machines, etcd, added, joining, unconfirmed })
+        let (added, joining, named, unconfirmed) = Default::default();
+        let count = launch.place.machines;
+        Ok(Self { launch: record, security, count, etcd, added, joining, named, unconfirmed })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
@@ -157,6 +160,14 @@ impl Operator {
         self.added.extend(
             roll.joined.iter().filter(|(_, name)| is_seated(name)).map(|(incarnation, _)| incarnation),
         );
+        // Only an operator takes a name off both lists. The master cannot know a worker that has yet to call it.
+        for (incarnation, name) in &roll.joined {
+            if status.members.contains(name) || status.evicted.contains(name) {
+                self.named.insert(*incarnation);
+            } else if self.named.contains(incarnation) {
+                self.added.insert(*incarnation);
+            }
+        }
 
         // A `run` that wakes reads the rolls that it has missed, so one look may catch an old one.
         let before = std::mem::replace(&mut self.joining, roll.joined.iter().map(|it| it.0).collect());
