@@ -595,6 +595,7 @@ fn a_power_cut_before_any_worker_has_saved_a_removal_takes_no_force() {
     let copy = record().state;
     assert!(leads_after_restarts(alone_after_a_removal(false).0, &[Some(&copy); 2]));
     assert!(leads_after_restarts(alone_after_a_removal(false).0, &[None, Some(&copy), Some(&copy)]));
+    assert!(leads_after_restarts(alone_after_a_removal(false).0, &[None, Some(&copy), None]));
 }
 
 #[test]

@@ -181,10 +181,12 @@ impl Master {
     /// If so, a master's answer settles nothing: they may come to it a moment later. They elect nobody once they
     /// know that they were removed.
     fn majority_may_be_elsewhere(&self, now: Time) -> bool {
-        let (has_shrunk, is_confirmed) =
-            (self.electorate.leaves_a_few(), self.record.is_minority_confirmed());
+        let is_confirmed = self.record.is_minority_confirmed();
+        // Until then all voters together are a quorum whatever they have lost, as they are after any power cut.
+        let must_remember = self.electorate.leaves_a_few()
+            && (is_confirmed || !self.electorate.voters().iter().all(|name| self.hears(now, name)));
         let live = self.workers.values().filter(|slot| slot.is_live(now));
-        let mut heard = live.filter(|slot| !has_shrunk || self.remembers(slot, is_confirmed));
+        let mut heard = live.filter(|slot| !must_remember || self.remembers(slot, is_confirmed));
         self.witness() == Witness::Workers
             && heard.clone().filter(|slot| slot.rights.is_voter).count() * 2 < self.electorate.voters().len()
             && !(is_confirmed && heard.any(|slot| slot.rights.is_required))
