@@ -179,6 +179,43 @@ def test_a_node_with_no_manifest_waits_for_a_mount_in_mid_job(up, corpus, tmp_pa
     assert_goes_on(cluster, name, corpus)
 
 
+@pytest.mark.parametrize("mount_point_stays", [False, True])
+def test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_called(
+    up, corpus, tmp_path, mount_point_stays
+):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    away = (tmp_path / "corpus").rename(tmp_path / "away")
+    if mount_point_stays:
+        (tmp_path / "corpus").mkdir()
+    restart(cluster, "m0", wiped=True)
+    await_a_wait_or_exit(cluster, "m0")
+    away.rename(tmp_path / "corpus")
+    assert_goes_on(cluster, "m0", corpus)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_standby_with_no_manifest_waits_for_a_mount_at_another_path_than_the_leaders(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *NO_SPARE, *etcd_flags)
+    cluster.epoch(0)
+    describe_second_master(cluster)
+    set_flag(cluster, "m1", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
+    cluster.restart("m1")
+    wait_until((Path(flag(cluster, "m1", "--dir")) / "job.json").exists, "m1 has copied the record")
+    cluster.kill("m1")
+    (tmp_path / "own.manifest").unlink()
+    away = copy.rename(tmp_path / "away")
+    cluster.restart("m1")
+    await_a_wait_or_exit(cluster, "m1")
+    away.rename(copy)
+    wait_until(lambda: cluster.exit_status("m1") or (tmp_path / "own.manifest").exists(), "m1 has indexed")
+    assert cluster.exit_status("m1") is None
+
+
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
 def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
     cluster = up(3, *NO_SPARE)

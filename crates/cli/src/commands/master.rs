@@ -162,13 +162,22 @@ pub fn run(args: Args) -> Result<()> {
             | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if !vouches => {
-            // What an `--exclude` matched may be gone by now.
-            let may_be_no_typo =
-                matches!(error, CorpusError::Unusable { .. }) && !corpus.selection.exclude.is_empty();
+            // What an `--exclude` matched may be gone by now, and a new machine's mount may be yet to come.
+            let may_be_no_typo = match error {
+                CorpusError::Unusable { .. } => !corpus.selection.exclude.is_empty(),
+                CorpusError::NoCorpus { .. } | CorpusError::Empty { .. } => recorded.is_none(),
+                _ => false,
+            };
             let manifest = match Manifest::open(&manifest_path) {
                 Ok(manifest) => manifest,
                 Err(_) if may_be_no_typo && is_called_by(&mut network, &error.to_string(), |_| true)? => {
-                    network.reject_callers_during(|| indexing::index_to_join(&corpus, &manifest_path))??
+                    let index = || indexing::index_to_join(&corpus, &manifest_path);
+                    let made =
+                        network.reject_callers_during(|| indexing::outlasting_outages(|| true, index))??;
+                    if args.corpus.names_a_manifest() {
+                        indexing::note_as_found(&manifest_path, &made);
+                    }
+                    made
                 }
                 Err(_) => return Err(error.into()),
             };

@@ -181,9 +181,10 @@ impl Candidate {
         }
         let (shared, own) = (self.etcd_record()?, self.local_record());
         self.see(shared.as_ref());
-        if let Some(record) =
-            self.newest(shared).map_err(Failure::Fatal)?.filter(|record| Some(record) != own.as_ref())
-        {
+        // The leader may read the corpus at another path, and this master's next start goes by its own.
+        let newest = self.newest(shared).map_err(Failure::Fatal)?;
+        let copy = newest.map(|record| Record { corpus: self.blank.corpus.clone(), ..record });
+        if let Some(record) = copy.filter(|record| Some(record) != own.as_ref()) {
             self.mirror.replace(&record);
             self.led_last = false;
         }
