@@ -14,12 +14,16 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
 | `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
 | `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
-| `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | The same call may be for a schedule, which needs a whole epoch's length. [To tell them by the source made replicas part](bug-a-last-step-never-came.md). |
+| `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | A loop that counts on from its checkpoint [makes the same calls](bug-a-last-step-never-came.md#no-plain-rule-serves-both), and needs a whole epoch's length. To tell them by the source made replicas part. |
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). |
 | `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |
-| `test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made` | Lightning makes its first iterator before it names the epoch, and naming it begins again a pass that has gone beyond a peek. [The fix that was tried](bug-lightning-and-wrappers-that-read-ahead.md#what-was-tried) led into the next bug. |
-| `test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead` | A Trainer's step [counts every batch that has been taken](bug-lightning-and-wrappers-that-read-ahead.md#causes). |
+| `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. |
+| `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |
+| `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |
+| `test_lightning_may_validate_on_the_training_loader` | The loader has a `sampler` and no `batch_sampler`. With one, an evaluation would name epochs to it as training does, and move its position. No fix has been tried. |
+| `test_accelerate_saves_one_position_after_a_retry_with_another_loader` | `free_memory` keeps what is registered for checkpoints. To drop the earlier loader would make 0.1.0's checkpoints of a program with two stages unloadable. No fix has been tried. |
+| `test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher` | [The lead is judged by a pass's first two bursts](bug-batches-fetched-ahead.md), and its end by the count of backward passes, which is that of a loop with one batch to go. No fix has been tried. |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
@@ -79,6 +83,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen` | The worker [finds out only after 10 s](bug-long-waits-in-the-simulation.md#a-reset-that-only-the-relay-saw). No fix has been tried. |
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
+| `test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back` | [A changed copy and another corpus look the same](bug-the-manifest-of-a-refused-attempt.md), and another corpus must be refused. No fix is possible. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |

@@ -15,7 +15,7 @@ from pathlib import Path
 from queue import Queue
 from tempfile import TemporaryDirectory
 from threading import Thread, current_thread
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 import torch
@@ -359,6 +359,16 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
         step()
     loader = pickle.loads(pickle.dumps(loader))
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
+
+
+def test_a_pickled_loader_stays_in_a_finished_epoch_that_the_loop_has_named(up):
+    dataset = Dataset(up(1).socket("w0"), tail="pad")
+    loader = EpochLoader(DataLoader(dataset, 8))
+    list(loader)
+    loader.load_state_dict(loader.state_dict())
+    dataset.set_epoch(0)
+    for it in (pickle.loads(pickle.dumps(loader)), loader):
+        assert (it.next_epoch, len(list(it)), it.next_epoch, len(list(it))) == (0, 0, 1, 13)
 
 
 class OwnsItsTransform:
@@ -825,40 +835,272 @@ class OnAThread(Wrapper):
         return fetch_on_a_thread(self.loader, 1)
 
 
-@pytest.mark.filterwarnings("ignore")
-def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made(lightning_parts, order):
-    class Eager(Wrapper):
+def at_once(loader):
+    batches = iter(loader)
+    return chain(list(islice(batches, 5)), batches)
+
+
+def copies(batches):
+    return ({"x": it["x"].clone()} for it in batches)
+
+
+def in_pairs(loader):
+    batches = iter(loader)
+    while pair := list(islice(batches, 2)):
+        yield {"x": torch.cat([it["x"] for it in pair])}
+
+
+def wrapped(data, read, length=len, has_sampler=True):
+    """Puts a data module's loader behind a wrapper whose `__iter__` is `read(loader)`."""
+
+    class Reading(Wrapper):
+        __len__ = length and (lambda self: length(self.loader))
+
+        def __init__(self, loader):
+            self.loader, self.sampler = loader, loader.sampler if has_sampler else None
+
         def __iter__(self):
-            batches = iter(self.loader)
-            return chain(list(islice(batches, 5)), batches)
+            return read(self.loader)
+
+    unwrapped = data.train_dataloader
+    data.train_dataloader = lambda: Reading(unwrapped())
+    return data
+
+
+@pytest.fixture
+def stop_and_resume(lightning_parts, tmp_path):
+    """Gives what a fit of so many steps and its resume train on, with the arguments of `wrapped`."""
+    make_trainer, make_module, make_data = lightning_parts
+
+    def train(steps, *wrapper, **options):
+        trainer, module, resumed = make_trainer(max_steps=steps, **options), make_module(), make_module()
+        trainer.fit(module, wrapped(make_data(), *wrapper))
+        trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+        make_trainer(**options).fit(resumed, wrapped(make_data(), *wrapper), ckpt_path=path)
+        return module.model.trained_on + resumed.model.trained_on
+
+    return train
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_may_be_given_a_wrapper_that_reads_ahead_as_its_iterator_is_made(
+    lightning_parts, order, length
+):
+    make_trainer, make_module, make_data = lightning_parts
+    for reload in (0, 1):
+        module, read = make_module(), Mock(wraps=at_once)
+        make_trainer(reload_dataloaders_every_n_epochs=reload).fit(module, wrapped(make_data(), read, length))
+        assert module.model.trained_on == order
+        assert read.call_count == EPOCHS, "an iterator that is dropped may leave a thread reading"
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead(stop_and_resume, order, length):
+    for steps in (1, 3, 12, 13, 15):
+        assert stop_and_resume(steps, lambda it: fetch_ahead(it, 2), length) == order
+        assert stop_and_resume(steps, lambda it: copies(at_once(it)), length) == order
+        assert stop_and_resume(steps, lambda it: fetch_on_a_thread(it, 2), length) == order
+    assert (
+        stop_and_resume(2, lambda it: copies(fetch_ahead(it, 2)), length, accumulate_grad_batches=3) == order
+    )
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_follows_a_threads_copies_only_by_the_wrappers_length(stop_and_resume, order):
+    def read(loader):
+        return fetch_on_a_thread(copies(loader), 2)
+
+    assert stop_and_resume(3, read) == stop_and_resume(13, read, None) == order
+    with pytest.raises(reshuffle.Error, match="the loader's __len__"):
+        stop_and_resume(3, read, None)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightnings_checkpoint_counts_what_a_wrapper_has_merged_or_passed_over(stop_and_resume, order):
+    def without(first):
+        return lambda loader: (it for it in loader if it["x"].tolist() != order[first : first + 8])
+
+    assert stop_and_resume(3, in_pairs, None) == order
+    assert stop_and_resume(3, lambda it: fetch_ahead(without(0)(it), 2)) == order[8:]
+    assert stop_and_resume(3, lambda it: copies(without(8)(it))) == order[:8] + order[16:]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler(stop_and_resume, order, length):
+    for steps in (3, 13, 15):
+        assert stop_and_resume(steps, lambda it: fetch_ahead(it, 2), length, False) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_with_no_sampler_may_name_the_epochs_itself(lightning_parts, order):
+    def endless(loader):
+        for epoch in range(EPOCHS):
+            loader.set_epoch(epoch)
+            yield from loader
+
+    def read(loader):
+        return streams.setdefault(loader, endless(loader))
 
     make_trainer, make_module, make_data = lightning_parts
-    module, data = make_module(), make_data()
-    unwrapped = data.train_dataloader
-    data.train_dataloader = lambda: Eager(unwrapped())
-    with suppress(reshuffle.Error):
-        make_trainer().fit(module, data)
-    assert module.model.trained_on == order
+    for batches in (2, 13):
+        module, streams = make_module(), {}
+        data = wrapped(make_data(), read, lambda _, batches=batches: batches, has_sampler=False)
+        make_trainer(max_epochs=26 // batches).fit(module, data)
+        assert module.model.trained_on == order
 
 
 @pytest.mark.filterwarnings("ignore")
-def test_lightnings_checkpoint_leaves_out_what_a_wrapper_has_fetched_ahead(lightning_parts, order, tmp_path):
-    class Ahead(Wrapper):
+@pytest.mark.parametrize("has_sampler", [False, True])
+def test_lightning_trains_on_all_batches_behind_a_wrapper_that_merges_them(
+    stop_and_resume, order, has_sampler
+):
+    for steps, accumulation in ((1, 1), (6, 1), (7, 1), (9, 1), (1, 3)):
+        wrapper = in_pairs, lambda _: 7, has_sampler
+        assert stop_and_resume(steps, *wrapper, accumulate_grad_batches=accumulation) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_end_each_epoch_early(stop_and_resume, order):
+    for steps in (3, 7, 9):
+        assert stop_and_resume(steps, lambda it: islice(it, 7), lambda _: 7) == order[:56] + order[101:157]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("length", [len, None])
+def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper(
+    open_dataset, lightning_parts, tmp_path, length
+):
+    from lightning_modules import Manual
+    from reshuffle.lightning import DataModule
+
+    def fit(epochs, **options):
+        trainer, module = lightning_parts[0](max_epochs=epochs), Manual()
+        data = wrapped(
+            DataModule(DataLoader(open_dataset(), 8)), lambda it: fetch_ahead(it, 2), length, False
+        )
+        trainer.fit(module, data, **options)
+        return trainer, module
+
+    fit(1)[0].save_checkpoint(tmp_path / "last.ckpt")
+    assert fit(2, ckpt_path=tmp_path / "last.ckpt")[1].steps.equal(fit(2)[1].steps)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch(stop_and_resume, order):
+    def read(loader):
+        return copies(it for it in loader if it["x"].tolist() != order[:8])
+
+    assert stop_and_resume(3, read) == order[8:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead(stop_and_resume, order):
+    trained = stop_and_resume(3, lambda it: in_pairs(fetch_ahead(it, 2)), lambda _: 7)
+    assert trained == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=3), make_module(), make_module(), make_data()
+    unwrapped = data.train_dataloader
+    data.train_dataloader = lambda: at_once(unwrapped())
+    trainer.fit(module, data)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+
+    class Fetching(make_module):
+        held = None
+
+        def training_step(self, dataloader_iter):
+            batch, self.held = self.held or next(dataloader_iter), next(dataloader_iter)
+            return self.model(**batch[0])
+
+    trainer, module, resumed = make_trainer(max_steps=3), Fetching(), make_module()
+    trainer.fit(module, make_data())
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_a_subclass", [False, True])
+def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(
+    open_dataset, order, tmp_path, is_a_subclass
+):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Subclass(EpochLoader):
+        def __iter__(self):
+            return copies(fetch_ahead(super().__iter__(), 2))
+
+    class Around(Wrapper):
+        def __getattr__(self, name):
+            return getattr(self.loader, name)
+
         def __iter__(self):
             return fetch_ahead(self.loader, 2)
 
-    def wrapped():
-        data = make_data()
-        unwrapped = data.train_dataloader
-        data.train_dataloader = lambda: Ahead(unwrapped())
-        return data
+    class Fetching(Trainer):
+        def get_train_dataloader(self):
+            loader = DataLoader(self.train_dataset, 8)
+            return Subclass(loader) if is_a_subclass else Around(EpochLoader(loader))
 
+    def train(checkpoint=None):
+        options = {"num_train_epochs": EPOCHS, "save_steps": 2, "gradient_accumulation_steps": 3}
+        arguments = TrainingArguments(tmp_path, use_cpu=True, **options)
+        trainer = Fetching(Model(), arguments, train_dataset=open_dataset())
+        trainer.train(checkpoint)
+        return trainer.model.trained_on
+
+    assert train() == order
+    for steps, samples in ((6, 125), (4, 96), (2, 48)):
+        assert train(str(tmp_path / f"checkpoint-{steps}")) == order[samples:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_may_validate_on_the_training_loader(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
-    trainer, module, resumed = make_trainer(max_steps=3), make_module(), make_module()
-    trainer.fit(module, wrapped())
-    trainer.save_checkpoint(tmp_path / "last.ckpt")
-    make_trainer().fit(resumed, wrapped(), ckpt_path=tmp_path / "last.ckpt")
-    assert module.model.trained_on + resumed.model.trained_on == order
+    trainer, module, data, results = make_trainer(), make_module(), make_data(), None
+    trainer.fit(module, data)
+    with suppress(AttributeError):
+        results = trainer.validate(module, data.train_dataloader(), verbose=False)
+    assert results is not None
+
+
+def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+    for batch_size in (8, 4):
+        accelerator.free_memory()
+        prepare(accelerator, DataLoader(open_dataset(), batch_size))
+    accelerator.save_state(tmp_path / "saved")
+    assert len(list(tmp_path.glob("saved/custom_checkpoint_*"))) == 1
+
+
+@pytest.mark.parametrize(("bad", "last", "keeps"), [(11, 12, False), (0, 6, True), (1, 2, True)])
+def test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher(open_dataset, bad, last, keeps):
+    loader, loop, labels = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), []
+    for number, batch in enumerate(fetch_ahead(copies(loader), 1)):
+        labels += [batch["x"]] * keeps
+        if number != bad:
+            loop.train(batch)
+        if number == last:
+            assert samples_before(loader) == min(8 * (last + 1), 101)
 
 
 @pytest.mark.filterwarnings("ignore")
