@@ -1079,17 +1079,65 @@ def test_lightning_may_validate_on_the_training_loader(lightning_parts):
     assert results is not None
 
 
-def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, tmp_path):
-    from accelerate import Accelerator
+def train_with_retries(open_dataset, folder, last_epoch, fails_at=None):
+    """What the last try has trained on. Batches of 8 run out of memory at an epoch, or before the load."""
+    from accelerate import Accelerator, find_executable_batch_size
 
     from reshuffle.accelerate import prepare
 
     accelerator = Accelerator(cpu=True)
-    for batch_size in (8, 4):
+
+    @find_executable_batch_size(starting_batch_size=8)
+    def train(batch_size):
+        def reach(point):
+            if batch_size == 8 and point == fails_at:
+                raise RuntimeError("CUDA out of memory.")
+
         accelerator.free_memory()
-        prepare(accelerator, DataLoader(open_dataset(), batch_size))
-    accelerator.save_state(tmp_path / "saved")
-    assert len(list(tmp_path.glob("saved/custom_checkpoint_*"))) == 1
+        loader, trained = prepare(accelerator, DataLoader(open_dataset(), batch_size)), []
+        reach("start")
+        if folder.exists():
+            accelerator.load_state(folder)
+        for epoch in range(loader.next_epoch, last_epoch + 1):
+            reach(epoch)
+            trained += numbers_in(loader)
+            accelerator.save_state(folder)
+        return trained
+
+    return train()
+
+
+def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, order, tmp_path):
+    train = partial(train_with_retries, open_dataset)
+    assert train(tmp_path / "early", 0, fails_at=0) + train(tmp_path / "early", 1) == order
+    assert train(tmp_path / "late", 1, fails_at=1) == order[101:]
+
+
+def test_accelerate_loads_an_earlier_versions_state_of_each_try(open_dataset, order, tmp_path):
+    train = partial(train_with_retries, open_dataset, tmp_path / "saved", fails_at="start")
+    with patch("reshuffle.accelerate._PreparedLoader.replace_failed_tries"):
+        assert train(0) == order[:101]
+    assert train(1) == order[101:]
+    assert train(1) == []
+
+
+def test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    def prepare_two():
+        accelerator = Accelerator(cpu=True)
+        first = prepare(accelerator, DataLoader(open_dataset(), 8))
+        accelerator.free_memory()
+        prepare(accelerator, DataLoader(open_dataset(), 4))
+        return accelerator, first
+
+    (saver, loader), (resumer, resumed) = prepare_two(), prepare_two()
+    trained = numbers_in(loader)
+    saver.save_state(tmp_path / "saved")
+    resumer.load_state(tmp_path / "saved")
+    assert trained + numbers_in(resumed) == order
 
 
 @pytest.mark.parametrize(("bad", "last", "keeps"), [(11, 12, False), (0, 6, True), (1, 2, True)])

@@ -2,6 +2,7 @@
 
 import weakref
 from collections.abc import Generator, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -12,6 +13,8 @@ from torch.utils.data import DataLoader
 
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._failures import Batches
+from reshuffle.torch._loader import callers
+from reshuffle.torch._variables import variables_of
 
 __all__ = ["data_parallel_rank", "gather_uneven", "prepare", "prepare_validation"]
 
@@ -32,6 +35,7 @@ def prepare(accelerator: Accelerator, loader: DataLoader[Any]) -> EpochLoader:
         loader: Of a `reshuffle.torch.Dataset`, with a `batch_size`, and no sampler or `shuffle`.
     """
     prepared = _PreparedLoader(loader, accelerator)
+    prepared.replace_failed_tries()
     accelerator.register_for_checkpointing(prepared)
     return prepared
 
@@ -103,10 +107,44 @@ def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) ->
         state.end()
 
 
+def _current_try() -> tuple[object, object]:
+    """The name of the function that `find_executable_batch_size` is trying, and the size, if any."""
+    frames = (it for it in callers() if it.f_globals.get("__name__") == "accelerate.utils.memory")
+    variables = next(map(variables_of, frames), {})
+    return getattr(variables.get("function"), "__qualname__", None), variables.get("batch_size")
+
+
 class _PreparedLoader(EpochLoader):
     def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
         self._accelerator = accelerator
+        self._tried_function, self._tried_size = _current_try()
+        self._stock_loaders = accelerator._dataloaders  # `free_memory` makes a new list
+        # The loaders of failed tries, with the index that each had, in the order in which they were dropped.
+        self._replaced: list[tuple[int, _PreparedLoader]] = []
+
+    def replace_failed_tries(self) -> None:
+        """`free_memory` keeps what is registered, and a checkpoint loads only into as many objects."""
+        registered = self._accelerator._custom_objects
+        for it in list(registered):
+            if isinstance(it, _PreparedLoader) and self._is_retry_of(it):
+                self._replaced += [*it._replaced, (index := registered.index(it), it)]
+                it._replaced = []
+                del registered[index]
+        if self._replaced:
+            self._accelerator.register_load_state_pre_hook(self._make_room)
+
+    def _is_retry_of(self, other: "_PreparedLoader") -> bool:
+        is_freed = other._stock_loaders is not self._stock_loaders
+        is_same_function = other._tried_function == self._tried_function
+        return is_freed and is_same_function and other._tried_size != self._tried_size
+
+    def _make_room(self, _models: object, folder: str) -> None:
+        """A checkpoint of 0.1.0 has a state for each try."""
+        registered = self._accelerator._custom_objects
+        saved = len(list(Path(folder).glob("custom_checkpoint_*.pkl")))
+        while self._replaced and len(registered) < saved:
+            registered.insert(*self._replaced.pop())
 
     def _rest_of_epoch(self) -> Iterator[Any]:
         accelerator = self._accelerator
