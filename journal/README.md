@@ -163,6 +163,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Lightning validated early after a resume](bug-lightning-validated-early.md)
 - [Lightning, and wrappers that read ahead](bug-lightning-and-wrappers-that-read-ahead.md)
 - [Lightning resumed a bare `EpochLoader` at epoch 0](bug-lightning-was-given-an-epoch-loader.md)
+- [Lightning could not evaluate on the training loader](bug-lightning-evaluated-on-the-training-loader.md)
 - [Accelerate could not load its state after a retry](bug-accelerate-could-not-load-after-a-retry.md)
 - [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)

@@ -1079,6 +1079,20 @@ def test_lightning_may_validate_on_the_training_loader(lightning_parts):
     assert results is not None
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_says_why_it_does_not_evaluate_on_the_training_loader(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=3), make_module(), make_module(), make_data()
+    trainer.fit(module, data)
+    for evaluate in (trainer.validate, make_trainer().validate):
+        with pytest.raises(reshuffle.Error, match="ValidationDataset"):
+            evaluate(module, data.train_dataloader())
+    trainer.validate(module, data, verbose=False)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
 def train_with_retries(open_dataset, folder, last_epoch, fails_at=None):
     """What the last try has trained on. Batches of 8 run out of memory at an epoch, or before the load."""
     from accelerate import Accelerator, find_executable_batch_size

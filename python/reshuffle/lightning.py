@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, fields
 from functools import partial
 from itertools import repeat
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NoReturn
 
 from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback, LightningDataModule, Trainer
@@ -302,6 +302,10 @@ def _align(counts: dict[str, Any], position: Position) -> None:
         counts["epoch_loop.state_dict"]["_batches_that_stepped"] += is_at_batch_end
 
 
+class _OnlyForTraining(Error, AttributeError):
+    """An `AttributeError`, so that `getattr` with a default still finds nothing."""
+
+
 class _TrainerLoader(EpochLoader):
     """Follows a Trainer's epochs and steps, and keeps its count of batches true."""
 
@@ -317,6 +321,14 @@ class _TrainerLoader(EpochLoader):
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
+
+    @property
+    def batch_sampler(self) -> NoReturn:
+        """Only an evaluation needs one. It would name epochs as training does, and move the position."""
+        raise _OnlyForTraining(
+            "Lightning cannot validate, test or predict on the training loader, since that would move "
+            "training's position. To fix it, evaluate on a reshuffle.torch.ValidationDataset"
+        )
 
     def goes_on_from(self, last: "_TrainerLoader") -> bool:
         """Whether that loader has trained on the same samples, be it another data module's."""

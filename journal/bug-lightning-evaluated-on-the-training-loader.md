@@ -1,0 +1,18 @@
+# Lightning could not evaluate on the training loader
+
+Found by a tester of the clients. Case: `lightning_cannot_test_on_the_training_loader`.
+
+**How it showed.** `trainer.test(model, data.train_dataloader())` raised that `_TrainerLoader` has no attribute `batch_sampler`.
+
+**Cause.** The loader has a `sampler`, through which Lightning names each epoch. An evaluation takes it for a DataLoader then.
+
+**Fix.** Only of the error, which now says why and what to do. It is still an `AttributeError` too, since training asks for that attribute with a default.
+
+**Cost.** None.
+
+**Test.** `test_lightning_says_why_it_does_not_evaluate_on_the_training_loader` in `test_epoch_loader.py`.
+
+## Still open
+
+We tried `batch_sampler = None`. The evaluation then ran, but it named its epoch as training does. After three steps, an evaluation and a checkpoint, the resumed run had trained on 125 of 202 samples, and nothing raised.
+A pass of its own would need an epoch of its own, and a worker serves one at a time. Its metric would also count what `pad` repeats, or lack what `drop` leaves out.
