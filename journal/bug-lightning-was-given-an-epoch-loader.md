@@ -13,8 +13,16 @@ If the Trainer's count would end the epoch too soon, or the run an epoch short, 
 
 **Test.** `test_lightning_may_be_given_an_epoch_loader` in `test_epoch_loader.py`.
 
-## Still open
+## An epoch that a stop cut short
 
-After `should_stop`, Lightning counts the epoch as done and loads no loader's state, so the rest is missed, as with any DataLoader.
-Its total of batches is then short, but so is that of a run whose batch size or `limit_train_batches` has changed, which must not be refused.
-The loader gets no state, so it could not find the rest even if it knew: the count of batches names samples only for the saved batch size and machines, which the checkpoint lacks. No fix has been tried.
+**How it showed.** A resume from a checkpoint after `should_stop` or `max_steps` missed the rest of that epoch, and nothing raised.
+
+**Cause.** Lightning counts the epoch as done, and then loads no loader's state.
+
+**Fix.** It has saved that state, though, and still holds it. If that lies within the epoch before, and Lightning's total of batches is not that of whole epochs, `StateMismatch` names our data module.
+Neither sign is enough: an epoch whose last batches took no step leaves such a state, and another batch size such a total. The loader cannot go on with the rest, since the Trainer has begun the next epoch.
+A program that names the epoch by `set_epoch` is left alone, and so does without the rest. So is one with several loaders, with `limit_train_batches`, or whose hook has ended an epoch by -1.
+
+**Cost.** Two more resumes raise, until they call `set_epoch`: one that lifts `limit_train_batches` after an epoch, and one with another batch size from `ModelCheckpoint` if the epoch's last batches took no step. Both leave samples of that epoch untrained on. We rely on one more private name of Lightning's.
+
+**Tests.** `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` and the next.

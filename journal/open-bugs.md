@@ -17,7 +17,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | A loop that counts on from its checkpoint [makes the same calls](bug-a-last-step-never-came.md#no-plain-rule-serves-both), and needs a whole epoch's length. To tell them by the source made replicas part. |
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). |
-| `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` | Lightning [counts that epoch as done, and gives the loader no state](bug-lightning-was-given-an-epoch-loader.md#still-open). |
 | `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. |
 | `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |

@@ -2419,6 +2419,31 @@ def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_sh
 
 
 @pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("way", ["stop", "hook", "no last step"])
+def test_lightning_with_an_epoch_loader_resumes_at_the_next_epoch_if_that_is_meant(
+    lightning_parts, open_dataset, order, tmp_path, way
+):
+    make_trainer, make_module, _ = lightning_parts
+
+    class Ending(make_module):
+        def on_train_batch_start(self, _, index):
+            self.trainer.should_stop = way == "stop" and index == 5
+            return -1 if way == "hook" and index == 5 else None
+
+        def optimizer_step(self, _, index, optimizer, closure):
+            return closure() if index == 12 else optimizer.step(closure)
+
+    trainer, resumed = make_trainer(max_epochs=1), make_module()
+    trainer.fit(Ending(), EpochLoader(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    loader = EpochLoader(DataLoader(open_dataset(), 16))
+    if way == "stop":
+        loader.set_epoch(1)
+    make_trainer().fit(resumed, loader, ckpt_path=path)
+    assert resumed.model.trained_on == order[101:]
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightnings_total_counts_a_batch_once_that_a_resume_reads_again(lightning_parts, tmp_path):
     make_trainer, make_module, make_data = lightning_parts
     saved = []

@@ -145,6 +145,8 @@ class EpochLoader:
         """Lightning names no epoch to this loader, and loads its state only now and then."""
         is_untold = self._loaded is None and self._start == self._edge(0)
         if is_untold and not resume.batches and resume.epoch_batches <= self._length:
+            if self.dataset._checks and resume.epoch_batches == self._length:
+                resume.check_nothing_is_skipped()
             self.set_epoch(resume.epoch)
         rest = self._length_from(self._open())
         if self.dataset._checks:

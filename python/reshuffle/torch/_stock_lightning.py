@@ -3,11 +3,13 @@
 See journal/bug-lightning-was-given-an-epoch-loader.md.
 """
 
-from typing import NamedTuple
+from dataclasses import asdict
+from typing import Any, NamedTuple
 
 from reshuffle import StateMismatch
 from reshuffle.torch._frameworks import USE_OUR_DATA_MODULE
 from reshuffle.torch._loader import callers
+from reshuffle.torch._readers import Position
 from reshuffle.torch._variables import variables_of
 
 LOOP_MODULES = tuple(f"{it}.loops.training_epoch_loop" for it in ("lightning.pytorch", "pytorch_lightning"))
@@ -19,6 +21,16 @@ class Resume(NamedTuple):
     """How many of that epoch it has counted."""
     epoch_batches: float
     ends_by_epochs: bool
+    has_skipped_a_rest: bool
+    """Whether it has counted the epoch before as done, though a stop cut that short."""
+
+    def check_nothing_is_skipped(self) -> None:
+        if self.has_skipped_a_rest:
+            raise StateMismatch(
+                f"epoch {self.epoch - 1} was cut short, but Lightning resumes at the next, and would "
+                "miss the rest. To fix it, take the DataLoader out of the EpochLoader, and "
+                f"{USE_OUR_DATA_MODULE}. To do without the rest, call loader.set_epoch({self.epoch}) first"
+            )
 
     def check(self, epoch: int, rest: int, whole: int) -> None:
         """Raises if the Trainer would miss batches of a loader that has `rest` left of this epoch."""
@@ -43,5 +55,19 @@ def current_resume() -> Resume | None:
                 return None
             batches = trainer.fit_loop.epoch_loop.batch_progress.current.ready
             ends_by_epochs = trainer.max_epochs != -1 and trainer.max_steps == -1
-            return Resume(trainer.current_epoch, batches, trainer.num_training_batches, ends_by_epochs)
+            epoch, epoch_batches = trainer.current_epoch, trainer.num_training_batches
+            return Resume(epoch, batches, epoch_batches, ends_by_epochs, _has_skipped_a_rest(trainer))
     return None
+
+
+def _has_skipped_a_rest(trainer: Any) -> bool:
+    """Goes by the loader's state, which Lightning does not load once it counts the epoch as done."""
+    states = getattr(trainer.fit_loop, "_combined_loader_states_to_load", [])
+    if not (len(states) == 1 and isinstance(states[0], dict) and set(states[0]) == set(asdict(Position(0)))):
+        return False
+    saved, loop_epoch = Position(**states[0]).split_loop_epoch()
+    if loop_epoch or not saved.is_mid_epoch or saved.epoch != trainer.current_epoch - 1:
+        return False
+    # A whole epoch leaves such a state too, if its last batches took no step. And a hook may end one by -1.
+    total = trainer.fit_loop.epoch_loop.batch_progress.total
+    return bool(total.ready == total.started != trainer.current_epoch * trainer.num_training_batches)
