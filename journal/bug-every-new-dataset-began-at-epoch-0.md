@@ -15,4 +15,7 @@ Found by a tester of the clients. Case: `loader_made_anew_with_its_dataset`.
 ## Still open
 
 A program that makes a loader for each stage of several epochs still gets the shuffles from 0 on in each. That is not refused: each of its epochs has every sample once, in another order than the one before.
-To raise would end it at its second stage, perhaps days in. To go on from the last loader's epoch would change what a loop from `next_epoch` runs. Neither has been tried.
+We tried two fixes. Each passed the bug's test, and broke a program that is right today:
+
+- To raise whenever the same optimizer trains on epoch 0 again. That refused a program which resets its model's weights in place for another run, and keeps its plain SGD. It makes the same calls as a second stage, and must get the same shuffles.
+- To go on after the dataset's last whole pass. That program then got other shuffles. And of two stages that each loop over `range(loader.next_epoch, 2)`, the second trained on nothing, in silence.

@@ -55,5 +55,8 @@ Behind a wrapper the loader follows the steps itself, as in any loop, and was ri
 
 - A wrapper takes two batches and yields a new object, and then one for each. It may hold the second, and then a resume must begin with that. Or it has dropped the first, and then a resume must not. The calls are the same, and we err towards a repeat. On a thread the same goes for any batch that is dropped.
 - A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before, and so does a batch of which a wrapper has yielded only a part.
-- A wrapper that reads before its `__iter__`, as in its constructor, has taken batches before `Lead` follows any. To take its pass over would work on the loop's thread. On another, each rank's timing would decide whether a batch is recognized, and so whether the checkpoint raises. It has not been tried. Such a wrapper serves one epoch only.
+  We tried to raise at a checkpoint in mid-epoch behind a wrapper of another length. That also refused one that only merges pairs, which resumes exactly, and failed `test_lightning_trains_on_all_batches_behind_a_wrapper_that_merges_them`.
+- A wrapper that reads before its `__iter__`, as in its constructor, has taken batches before `Lead` follows any. To take its pass over would work on the loop's thread. On another, each rank's timing would decide whether a batch is recognized, and so whether the checkpoint raises. That has not been tried. Such a wrapper serves one epoch only.
+  We tried to raise at a checkpoint in mid-epoch if an iterator was open before the pass. That also refused a wrapper which only peeks in its constructor. To raise only if that iterator had read on missed the bug's own test, and refused a wrapper that takes its first batch early and then holds none. Both of those resume exactly.
 - A step that takes two batches from its `dataloader_iter`, or from the Trainer's iterator, may train on both, as for a GAN's two halves, or keep the second. Both count. To judge it as in a plain loop, by its variables and its graph, has not been tried.
+  We tried to raise at a checkpoint in mid-epoch if Lightning's steps had taken more than one batch each. That also refused a step whose loss is the sum over two batches, which resumes exactly.

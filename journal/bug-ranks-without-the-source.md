@@ -18,5 +18,8 @@ Bytecode would need no exchange, but it differs with each version of Python.
 
 ## Still open
 
-Ranks that are given `local=`. That argument promises to ignore the group, and one rank alone may make such a dataset, so an exchange could hang.
-To go by no source there would make the ranks agree, but every such loop would then [miss the batches that wait for a step after it](bug-a-resume-cost-an-epoch.md), also where all have the file. Neither has been tried.
+Ranks that are given `local=`. That argument promises to ignore the group, and one rank alone may make such a dataset, so it may make no collective call.
+We tried two fixes. Each passed the bug's test, and broke a program that is right today:
+
+- To exchange the files as an `EpochLoader` is made. A program in which only rank 0 makes one, with `local=(0, 1)`, then hung in its next `all_reduce`. Rank 0 cannot see whether the others will make one too.
+- To go by no source if there is a group that the dataset ignores. Two ranks that both had the file then [missed the last epoch's batch that had waited for a step](bug-a-resume-cost-an-epoch.md), in silence.
