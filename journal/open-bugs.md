@@ -21,6 +21,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). An error refused right wrappers too. |
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
 | `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
+| `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
 | `test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher` | [The lead is judged by a pass's first two bursts](bug-batches-fetched-ahead.md), and its end by the count of backward passes, which is that of a loop with one batch to go. No fix has been tried. |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |

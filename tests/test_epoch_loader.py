@@ -1154,6 +1154,19 @@ def test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory(open_
     assert trained + numbers_in(resumed) == order
 
 
+def test_accelerate_saves_one_position_after_a_retry_by_hand(open_dataset, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+    for batch_size in (8, 4):
+        accelerator.free_memory()
+        prepare(accelerator, DataLoader(open_dataset(), batch_size))
+    accelerator.save_state(tmp_path / "saved")
+    assert len(list(tmp_path.glob("saved/custom_checkpoint_*"))) == 1
+
+
 @pytest.mark.parametrize(("bad", "last", "keeps"), [(11, 12, False), (0, 6, True), (1, 2, True)])
 def test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher(open_dataset, bad, last, keeps):
     loader, loop, labels = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), []
