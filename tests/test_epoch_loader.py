@@ -1080,7 +1080,82 @@ def test_lightning_may_validate_on_the_training_loader(lightning_parts):
     assert results is not None
 
 
-def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, tmp_path):
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_says_why_it_does_not_evaluate_on_the_training_loader(lightning_parts, order, tmp_path):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, resumed, data = make_trainer(max_steps=3), make_module(), make_module(), make_data()
+    trainer.fit(module, data)
+    for evaluate in (trainer.validate, make_trainer().validate):
+        with pytest.raises(reshuffle.Error, match="ValidationDataset"):
+            evaluate(module, data.train_dataloader())
+    trainer.validate(module, data, verbose=False)
+    trainer.save_checkpoint(tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
+    assert module.model.trained_on + resumed.model.trained_on == order
+
+
+def train_with_retries(open_dataset, folder, last_epoch, fails_at=None):
+    """What the last try has trained on. Batches of 8 run out of memory at an epoch, or before the load."""
+    from accelerate import Accelerator, find_executable_batch_size
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+
+    @find_executable_batch_size(starting_batch_size=8)
+    def train(batch_size):
+        def reach(point):
+            if batch_size == 8 and point == fails_at:
+                raise RuntimeError("CUDA out of memory.")
+
+        accelerator.free_memory()
+        loader, trained = prepare(accelerator, DataLoader(open_dataset(), batch_size)), []
+        reach("start")
+        if folder.exists():
+            accelerator.load_state(folder)
+        for epoch in range(loader.next_epoch, last_epoch + 1):
+            reach(epoch)
+            trained += numbers_in(loader)
+            accelerator.save_state(folder)
+        return trained
+
+    return train()
+
+
+def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_dataset, order, tmp_path):
+    train = partial(train_with_retries, open_dataset)
+    assert train(tmp_path / "early", 0, fails_at=0) + train(tmp_path / "early", 1) == order
+    assert train(tmp_path / "late", 1, fails_at=1) == order[101:]
+
+
+def test_accelerate_loads_an_earlier_versions_state_of_each_try(open_dataset, order, tmp_path):
+    train = partial(train_with_retries, open_dataset, tmp_path / "saved", fails_at="start")
+    with patch("reshuffle.accelerate._PreparedLoader.replace_failed_tries"):
+        assert train(0) == order[:101]
+    assert train(1) == order[101:]
+    assert train(1) == []
+
+
+def test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    def prepare_two():
+        accelerator = Accelerator(cpu=True)
+        first = prepare(accelerator, DataLoader(open_dataset(), 8))
+        accelerator.free_memory()
+        prepare(accelerator, DataLoader(open_dataset(), 4))
+        return accelerator, first
+
+    (saver, loader), (resumer, resumed) = prepare_two(), prepare_two()
+    trained = numbers_in(loader)
+    saver.save_state(tmp_path / "saved")
+    resumer.load_state(tmp_path / "saved")
+    assert trained + numbers_in(resumed) == order
+
+
+def test_accelerate_saves_one_position_after_a_retry_by_hand(open_dataset, tmp_path):
     from accelerate import Accelerator
 
     from reshuffle.accelerate import prepare
@@ -2377,6 +2452,31 @@ def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_sh
     with suppress(reshuffle.StateMismatch):
         make_trainer().fit(resumed, EpochLoader(DataLoader(open_dataset(), 8)), ckpt_path=path)
         assert module.model.trained_on + resumed.model.trained_on == order
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("way", ["stop", "hook", "no last step"])
+def test_lightning_with_an_epoch_loader_resumes_at_the_next_epoch_if_that_is_meant(
+    lightning_parts, open_dataset, order, tmp_path, way
+):
+    make_trainer, make_module, _ = lightning_parts
+
+    class Ending(make_module):
+        def on_train_batch_start(self, _, index):
+            self.trainer.should_stop = way == "stop" and index == 5
+            return -1 if way == "hook" and index == 5 else None
+
+        def optimizer_step(self, _, index, optimizer, closure):
+            return closure() if index == 12 else optimizer.step(closure)
+
+    trainer, resumed = make_trainer(max_epochs=1), make_module()
+    trainer.fit(Ending(), EpochLoader(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    loader = EpochLoader(DataLoader(open_dataset(), 16))
+    if way == "stop":
+        loader.set_epoch(1)
+    make_trainer().fit(resumed, loader, ckpt_path=path)
+    assert resumed.model.trained_on == order[101:]
 
 
 @pytest.mark.filterwarnings("ignore")
