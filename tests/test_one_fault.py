@@ -48,13 +48,13 @@ def test_the_wait_runs_from_the_last_trainers_request_while_its_worker_is_paused
     trainers = [cluster.connect(name) for name in cluster.workers]
     cluster.signal("w1", signal.SIGSTOP)
     for trainer in trainers:
-        last_asked = time.monotonic()
+        last_asked = time.time()  # the clock that a request is stamped by, which may leap
         with pytest.raises(reshuffle.Timeout):
             trainer.epoch(1, 0)
     time.sleep(2)
     cluster.signal("w1", signal.SIGCONT)
     status = wait_until(lambda: (it := cluster.status())["epoch"] == 1 and it, "the epoch is released")
-    assert 2 <= status["epochs"][-1]["wait_s"] <= time.monotonic() - last_asked
+    assert 2 <= status["epochs"][-1]["wait_s"] <= time.time() - last_asked
 
 
 def test_a_deaf_worker_is_named_and_the_others_get_their_slices(up, corpus):
