@@ -19,6 +19,9 @@ assertions and time limits are as they were. When a test of the examples fails, 
 `run` does not raise the setting for users, since a restart after a lost machine waits for that heartbeat to expire, and any value is too short for some pause. The fault costs time and no samples.
 [The guide](../docs/resuming.md) says how it shows and what to pass.
 
+**Still open.** Bare torchrun trains on without the newcomer. `run` makes it a member before torchrun has taken it in, so the ranks wait for it from their next epoch.
+`test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` in `tests/test_launch.py` shows that with `SIGSTOP`, and passes without the pause.
+
 **Tests.** Leaps were made by preloading a `clock_gettime` that adds an offset to the wall clock.
 
 | test | failed before | failed after |
@@ -30,3 +33,6 @@ assertions and time limits are as they were. When a test of the examples fails, 
 The runs after the fix had the same single leap, or one every 1 to 3 s.
 
 The slow cases of the last test still leave expiry to the clock. The 48 fault runs and drills of `tests/test_faults.py` passed with a leap every 4 s.
+
+One other test failed under leaps, `test_the_wait_runs_from_the_last_trainers_request_while_its_worker_is_paused` in `tests/test_one_fault.py`. A request is stamped by the wall clock, so
+`wait_s` takes in a leap, and the test bounded it by the monotonic clock. It now bounds it by the wall clock, and passed 10 of 10 with a leap every 0.4 s.

@@ -70,6 +70,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a_worker` | The launch [tries only whether the folder can be written](bug-a-returning-machine-had-no-master.md). No fix has been tried. |
 | `test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file` | [Only an empty folder](bug-a-manifest-hid-a-changed-corpus.md) is taken for one that is unmounted. No fix has been tried. |
 | `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
+| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
 
 ## A worker, its disk and the corpus
 

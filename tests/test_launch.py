@@ -393,6 +393,35 @@ def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_l
         )
 
 
+def test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended(site, digits, tmp_path):
+    torchrun = (
+        f"--nnodes 2:3 --max-restarts 3 --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{free_port()} "
+        "--rdzv-conf last_call_timeout=1,keep_alive_interval=2"
+    )
+    command = [
+        *(sys.executable, "-m", "torch.distributed.run", *torchrun.split()),
+        *(EXAMPLES / "train.py", digits, "--checkpoint", tmp_path / "model.pt", "--elastic"),
+        *("--epochs", "1000", "--step-s", "0.02"),
+    ]
+    machines = [site.start(host, "--corpus", digits / "train", command=command) for host in "ab"]
+
+    def has_said(text):
+        return any(text in machine.log.read_text() for machine in machines)
+
+    wait_until(lambda: has_said(" on w0 w1\n"), "an epoch begins")
+    for machine in machines:
+        machine.signal_all(signal.SIGSTOP)
+    time.sleep(8)  # A heartbeat lasts for 6 s.
+    for machine in machines:
+        machine.signal_all(signal.SIGCONT)
+    machines.append(site.start("c", "--corpus", digits / "train", command=command))
+    machines[2].await_line("this machine is")
+    give_up_at = time.monotonic() + 45
+    while not has_said(" on w0 w1 w2\n"):
+        assert time.monotonic() < give_up_at, "no epoch begins with the newcomer"
+        time.sleep(0.2)
+
+
 @pytest.mark.parametrize("is_evicted_first", [False, True])
 def test_a_silent_machine_that_an_operator_has_removed_is_not_added_again(site, corpus, is_evicted_first):
     flags = ["--machines", "2:4", "--evict-after", "10s" if is_evicted_first else "10m"]
