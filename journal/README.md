@@ -137,6 +137,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)
 - [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
+- [An epoch never ended under `drop_last`](bug-drop-last-never-ended-an-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
@@ -155,6 +156,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
+- [The Trainer's evaluation replaced labels, and kept an old collator](bug-the-trainer-replaced-labels.md)
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
@@ -222,6 +224,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
 - [A new job under `--manifest` never looked at its corpus](bug-a-new-job-never-looked-at-its-corpus.md)
 - [A returning head let a changed corpus through](bug-a-returning-head-let-a-changed-corpus-through.md)
+- [The manifest of a refused attempt stood in the way of the next](bug-the-manifest-of-a-refused-attempt.md)
 - [A sender waited where it should exit, and exited where it should wait](bug-a-sender-waited-for-the-wrong-corpus.md)
 - [A flipped bit on a control link stalled a job](bug-a-flipped-bit-stalled-a-job.md)
 - [Three right launches were refused as they prepared](bug-three-launches-were-refused-as-they-prepared.md)

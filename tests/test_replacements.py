@@ -191,6 +191,41 @@ def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     assert_goes_on(cluster, "s0", corpus)
 
 
+def restart_until_it_waits(cluster, name):
+    def waits():
+        return cluster.log.read_text().count("waiting for the corpus")
+
+    cluster.kill(name)
+    before = waits()
+    cluster.restart(name)
+    wait_until(lambda: waits() > before or cluster.exit_status(name) is not None, f"{name} waits or exits")
+    assert cluster.exit_status(name) is None
+
+
+@pytest.mark.usefixtures("folder")
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_sender_that_waits_for_the_corpus_waits_again_after_a_restart(up, corpus, tmp_path, is_named):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    argv = cluster.nodes["s0"]["argv"]
+    at = argv.index("--manifest")
+    argv[at : at + 2] = ["--manifest", str(tmp_path / "own.manifest")] if is_named else []
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    restart_until_it_waits(cluster, "s0")
+    undo()
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    set_flag(cluster, "s0", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    change_a_file(corpus, copy)
+    restart_until_it_waits(cluster, "s0")
+
+
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
 def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
     cluster = up(3, *NO_SPARE)
@@ -432,6 +467,27 @@ def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up,
     add_a_file(corpus, tmp_path / "corpus")
     argv = ["reshuffle", "up", "--corpus", tmp_path / "corpus", "--dir", cluster.run, "--workers", "3"]
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
+
+
+@pytest.mark.parametrize("mistake", ["a stray", "another corpus", "other settings", "a stray, and no master"])
+def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
+    up, corpus, tmp_path, mistake
+):
+    cluster = up(3)
+    before = {name: list(part.keys) for name, part in cluster.epoch(0).items()}
+    cluster.stop()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    if mistake.endswith("no master"):
+        shutil.rmtree(cluster.nodes["m0"]["dir"])
+    write_corpus(tmp_path / "other", 50)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    folder = tmp_path / ("other" if mistake == "another corpus" else "corpus")
+    flags = ["--exclude", "stray"] if mistake == "other settings" else []
+    argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3", *flags]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    undo()
+    with Cluster(tmp_path / "corpus", cluster.run, 3) as again:
+        assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
 
 
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):

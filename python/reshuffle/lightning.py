@@ -1,27 +1,36 @@
 """Training with Lightning: see docs/lightning.md. Needs the `lightning` extra."""
 
+import math
 import threading
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack
-from dataclasses import asdict, fields
+from dataclasses import asdict, dataclass, fields
 from functools import partial
+from itertools import repeat
 from types import SimpleNamespace
 from typing import Any
 
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch import Callback, LightningDataModule, Trainer
 from lightning.pytorch.core.optimizer import _MockOptimizer
+from lightning.pytorch.loops import fit_loop
+from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
+from reshuffle import Error
 from reshuffle.torch import EpochLoader, ValidationLoader
+from reshuffle.torch._lead import Lead
 from reshuffle.torch._loader import calls_on, modules_at_work
-from reshuffle.torch._readers import Position
+from reshuffle.torch._readers import Position, Readers
 from reshuffle.torch._steps import UpdatesByHand, count_steps, step_watch
 
 __all__ = ["DataModule"]
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
+# What Lightning has for an iterator until the epoch is named. It would begin again one that ended.
+NOTHING_YET = repeat(None)
 
 
 class _SplitHook:
@@ -68,6 +77,10 @@ class DataModule(LightningDataModule):
         last = _last_loader(self.trainer)
         # No hook comes before every callback's `on_train_start`.
         loop.on_run_start = loader._start_run  # type: ignore[method-assign]
+        # The last call before Lightning makes its first iterator, and the one in which it makes the others.
+        loop._load_combined_loader_states = loader._put_off_first_iterator  # type: ignore[method-assign]
+        loop.epoch_loop.on_run_start = loader._start_pass  # type: ignore[method-assign]
+        loop.epoch_loop.run = loader._run_pass  # type: ignore[method-assign]
         # Another fit() of the same Trainer goes on from the last one, as if from a checkpoint.
         if loop._combined_loader is None and last and loader.goes_on_from(last) and not loop.is_resuming:
             counts, state = loop.state_dict(), last.state_dict()
@@ -139,6 +152,52 @@ def _last_loader(trainer: Trainer) -> "_TrainerLoader | None":
     return loader if isinstance(loader, _TrainerLoader) else None
 
 
+def _check_iterable(loader: object, source: Any, *arguments: Any) -> None:
+    """Lightning's own check makes an iterator and drops it, whose thread would read beside training's."""
+    if not (isinstance(source.instance, DataModule) and isinstance(loader, Iterable)):
+        data_connector._check_dataloader_iterable(loader, source, *arguments)
+
+
+fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
+
+
+@dataclass
+class _StandIn:
+    """Takes a loader's place for one `iter`, and reads nothing of it."""
+
+    loader: Any
+    loaders: list[Any]
+    index: int
+
+    def __iter__(self) -> Iterator[None]:
+        self.loaders[self.index] = self.loader
+        return NOTHING_YET
+
+
+@dataclass
+class _HandingOver(Iterator[Any]):
+    """Tells of each batch that Lightning's fetcher gets."""
+
+    batches: CombinedLoader
+    readers: Readers
+
+    def __next__(self) -> Any:
+        try:
+            fetched = next(self.batches)
+        except StopIteration:
+            self.readers.end_wrapper()
+            raise
+        self.tell_of(fetched[0])
+        return fetched
+
+    def tell_of(self, batch: Any) -> None:
+        """Several loaders' batches come in a list or a dict."""
+        if type(self.batches.iterables) in (dict, list, tuple):
+            self.readers.hand_over(list(batch.values() if isinstance(batch, dict) else batch))
+        else:
+            self.readers.hand_over([batch])
+
+
 def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:
     """A data module knows only the last Trainer that was given it, which may not be the one that saves."""
     connector, data = trainer._checkpoint_connector, getattr(trainer, "datamodule", None)
@@ -170,10 +229,10 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
     return next(({"reshuffle": it} for it in states if isinstance(it, dict) and it.keys() == names), {})
 
 
-def _with_its_own_index(loop: Any, kwargs: Any, batch: Any, batch_idx: int) -> Any:
+def _with_its_own_index(loop: Any, batches: int, kwargs: Any, batch: Any, batch_idx: int) -> Any:
     """Gives `training_step` a leading batch under the index that it had, at which it took no step."""
     if batch_idx < 0:
-        batch_idx %= loop.trainer.num_training_batches
+        batch_idx %= batches
     return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
 
 
@@ -254,6 +313,7 @@ class _TrainerLoader(EpochLoader):
         self.counts_the_same_batches = False
         """Whether the run that it goes on from had epochs of the same length."""
         self._thread, self._by_hand = threading.get_ident(), UpdatesByHand()
+        self._is_named = False  # the epoch of the Trainer's next pass
         self._follow(self._global_step, self._is_read_by_the_loop)
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
@@ -273,6 +333,12 @@ class _TrainerLoader(EpochLoader):
                 self._move_past()
 
     def state_dict(self) -> dict[str, Any]:
+        if self.dataset._checks and self._readers.is_lead_unknown() and not self._is_at_last_batch():
+            raise Error(
+                "a thread fetches this loader's batches ahead and hands over other objects, so a checkpoint "
+                "in mid-epoch cannot know which have been trained on. To fix it, give the wrapper the "
+                "loader's __len__ if it yields one batch for each, or leave reading ahead to num_workers"
+            )
         epoch = self._epochs_done() if self._leaves_gradients() else 0
         return asdict(self._position().with_loop_epoch(max(epoch, self._loop_epoch)))
 
@@ -303,6 +369,9 @@ class _TrainerLoader(EpochLoader):
         )
         return ("lightning.pytorch.loops.fit_loop", "advance") in calls and not is_in_a_hook
 
+    def _is_at_last_batch(self) -> bool:
+        return self.trainer.fit_loop.epoch_loop._num_ready_batches_reached()
+
     def _epochs_done(self) -> int:
         return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
 
@@ -311,8 +380,10 @@ class _TrainerLoader(EpochLoader):
         trainer, work = self.trainer, step_watch().work()
         if not self.has_trained or trainer.lightning_module.automatic_optimization:
             return False
-        batches = trainer.fit_loop.epoch_loop.batch_progress.state_dict()["current"]["processed"]
-        is_through = self._pass is not None and batches >= trainer.num_training_batches
+        counts, most = trainer.fit_loop.epoch_loop.batch_progress.state_dict(), trainer.num_training_batches
+        if math.isinf(most) and counts["is_last_batch"]:
+            most = counts["current"]["ready"]
+        is_through = self._pass is not None and counts["current"]["processed"] >= most
         at, epoch = self._position(), self._start.epoch
         has_stepped = at.is_at_step and at.is_mid_epoch and at.epoch == epoch
         # One that has taken no step in the whole epoch may change its weights in a way that does not show.
@@ -325,13 +396,79 @@ class _TrainerLoader(EpochLoader):
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
-        return int(most) if most < len(self) else None
+        return int(most) if most < len(self) and not self._is_regrouped() else None
+
+    def _lengths(self) -> list[int | None]:
+        """Of the Trainer's loaders, one of which is this one or its wrapper."""
+        combined = self.trainer.fit_loop._combined_loader
+        return [len(self)] if combined is None else list(map(sized_len, combined.flattened))
+
+    def _is_regrouped(self) -> bool:
+        """Whether a wrapper has another length, so that the Trainer may count other batches than ours."""
+        lengths = self._lengths()
+        return len(self) not in lengths and None not in lengths
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
-        if loop._combined_loader and self in loop._combined_loader.flattened:
+        if loop._combined_loader is not None and self in loop._combined_loader.flattened:
             self._wait_for(self._epochs_done())
         type(loop).on_run_start(loop)
+
+    def _may_be_read_ahead(self) -> bool:
+        """By a wrapper, or by Lightning itself if another loader has no length."""
+        loop: Any = self.trainer.fit_loop
+        loaders = loop._combined_loader.flattened
+        return all(it is not self for it in loaders) or any(sized_len(it) is None for it in loaders)
+
+    def _put_off_first_iterator(self) -> None:
+        """Lightning makes it before it names the epoch, which would begin the pass again."""
+        loop: Any = self.trainer.fit_loop
+        type(loop)._load_combined_loader_states(loop)
+        if self._may_be_read_ahead():
+            loaders = loop._combined_loader.flattened
+            loaders[:] = [_StandIn(it, loaders, index) for index, it in enumerate(loaders)]
+
+    def _run_pass(self, data_fetcher: Any) -> None:
+        """A wrapper may hide the `sampler` through which Lightning names each epoch."""
+        if not self._is_named and self._keeps_step_with(epoch := self._epochs_done()):
+            self._start_epoch(epoch)
+        loop, self._is_named = self.trainer.fit_loop.epoch_loop, False
+        type(loop).run(loop, data_fetcher)
+
+    def _keeps_step_with(self, epoch: int) -> bool:
+        """Not if the program names epochs itself, or its wrapper reads on from one into the next."""
+        loop: Any = self.trainer.fit_loop
+        if getattr(loop._data_source.instance, "_epochs", None) is not self:
+            return False  # a later fit on other data
+        at = self._position()
+        if at.epoch == epoch:
+            may_be_reading = any(isinstance(it, Iterator) for it in loop._combined_loader.flattened)
+            return (loop.epoch_loop.restarting or epoch == 0) and not may_be_reading
+        is_through = at.is_over or len(self) in self._lengths() or self._loop_epoch == epoch
+        if self._pass and math.isinf(self.trainer.num_training_batches):
+            is_through |= self._readers.has_finished(self._pass)
+        return is_through and epoch - 1 in (at.epoch, self._start.epoch)
+
+    def _start_pass(self, data_fetcher: Any) -> None:
+        loop, fetcher, combined = self.trainer.fit_loop.epoch_loop, data_fetcher, data_fetcher.combined_loader
+        if not self._may_be_read_ahead():
+            type(loop).on_run_start(loop, fetcher)
+            return
+        lengths = self._lengths()
+        is_early = fetcher.length is None and hasattr(fetcher, "batches")
+        self._readers.expect_wrapper(
+            Lead(is_one_for_one=len(self) in lengths, has_length=None not in lengths, is_early=is_early)
+        )
+        type(loop).on_run_start(loop, fetcher)
+        if combined._iterator.iterators[0] is NOTHING_YET:
+            if fetcher.done:  # a resume has left nothing of this epoch
+                fetcher.batches = []
+                return
+            iter(fetcher)
+            fetcher.fetched += loop.batch_progress.current.ready
+        fetcher.iterator = _HandingOver(combined, self._readers)
+        for fetched in getattr(fetcher, "batches", ()):
+            fetcher.iterator.tell_of(fetched[0])
 
     def _wait_for(self, epoch: int) -> int:
         """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
@@ -349,25 +486,34 @@ class _TrainerLoader(EpochLoader):
         if waiting:
             self._move_past()
         rest, loop = self._wait_for(epoch), self.trainer.fit_loop
-        self.has_trained, self._thread = True, threading.get_ident()
+        self.has_trained, self._is_named, self._thread = True, True, threading.get_ident()
         if not self.trainer.lightning_module.automatic_optimization and self._has_optimizer():
             self._by_hand.watch(has_stepped=self.trainer.global_step > 0)
         if waiting:
             self._settled, self._loop_epoch = waiting, epoch
         elif self._start.epoch < self._loop_epoch:
             loop.epoch_loop.restarting = True
-            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop)  # type: ignore[method-assign]
+            most = self.trainer.num_training_batches
+            batches = len(self) if math.isinf(most) else int(most)
+            loop.epoch_loop._build_kwargs = partial(_with_its_own_index, loop.epoch_loop, batches)  # type: ignore[method-assign]
             loop.epoch_loop._should_check_val_fx = partial(_is_validation_due, loop.epoch_loop)  # type: ignore[method-assign]
+        # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
+        # may have had other machines, and has those that reached no step. So set it to where the rest fits.
+        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
+        counted = progress.state_dict()["current"]["processed"]
+        if loop.epoch_loop.restarting and self._is_regrouped():
+            length = min(it or 0 for it in self._lengths())
+            if counted < done or not self.counts_the_same_batches:  # it may merge, and not only stop early
+                done = done * length // len(self)
+            if done >= self.trainer.num_training_batches and length < len(self):
+                rest = 0
         if rest == 0 and loop._data_fetcher:
             loop._data_fetcher.done = True
         if not loop.epoch_loop.restarting:
             return
-        # Lightning ends an epoch by its count. The saved count is in the batches of the earlier run, which
-        # may have had other machines, and has those that reached no step. So set it to where the rest fits.
-        progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
         # It may validate by its total, in which a batch that is read again must count once.
         if self.counts_the_same_batches and rest:
-            progress.total.increment_by(done - progress.state_dict()["current"]["processed"])
+            progress.total.increment_by(done - counted)
         progress.current.reset()
         progress.current.increment_by(done)
         # Lightning adds the batch in whose last hook the checkpoint was saved.
