@@ -125,6 +125,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)
 - [A position skipped the batches that a wrapper had fetched ahead](bug-batches-fetched-ahead.md)
 - [Batches that a loop passed over were taken for ones fetched ahead](bug-batches-passed-over.md)
+- [A batch that was passed over at a prefetcher's end left the epoch unfinished](bug-a-batch-passed-over-at-a-prefetchers-end.md)
 - [Ordinary wrappers were misjudged at every step](bug-wrappers-that-were-misjudged.md)
 - [A right program could notice that its loader looked at it](bug-a-program-noticed-the-loaders-looks.md)
 - [Unequal numbers of ranks repeat or leave out many samples](bug-unequal-ranks.md)

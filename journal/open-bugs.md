@@ -23,7 +23,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open). |
 | `test_lightning_may_validate_on_the_training_loader` | The loader has a `sampler` and no `batch_sampler`. With one, an evaluation would name epochs to it as training does, and move its position. No fix has been tried. |
 | `test_accelerate_saves_one_position_after_a_retry_with_another_loader` | `free_memory` keeps what is registered for checkpoints. To drop the earlier loader would make 0.1.0's checkpoints of a program with two stages unloadable. No fix has been tried. |
-| `test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher` | [The lead is judged by a pass's first two bursts](bug-batches-fetched-ahead.md), and its end by the count of backward passes, which is that of a loop with one batch to go. No fix has been tried. |
+| `test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher`, `test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch`, `test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher` | [Other loops make the same calls](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), and need another answer. |
+| `test_a_prefetcher_that_copies_may_read_from_another` | The loader [counts one batch as held where two are](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). No fix has been tried. |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |

@@ -1093,15 +1093,63 @@ def test_accelerate_saves_one_position_after_a_retry_with_another_loader(open_da
     assert len(list(tmp_path.glob("saved/custom_checkpoint_*"))) == 1
 
 
-@pytest.mark.parametrize(("bad", "last", "keeps"), [(11, 12, False), (0, 6, True), (1, 2, True)])
-def test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher(open_dataset, bad, last, keeps):
+@pytest.mark.parametrize("bad", [{11}, {5, 11}, {10, 11}], ids=str)
+def test_a_loop_may_pass_over_the_last_batch_but_one_behind_a_prefetcher(open_dataset, bad):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        for number, batch in enumerate(fetch_ahead(copies(loader), 1)):
+            if number not in bad:
+                loop.train(batch)
+                assert samples_before(loader) == 101 * epoch + min(8 * (number + 1), 101)
+        assert loader.state_dict()["is_over"]
+
+
+@pytest.mark.parametrize(("bad", "last"), [(0, 6), (1, 2)])
+def test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher(open_dataset, bad, last):
     loader, loop, labels = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), []
     for number, batch in enumerate(fetch_ahead(copies(loader), 1)):
-        labels += [batch["x"]] * keeps
+        labels.append(batch["x"])
         if number != bad:
             loop.train(batch)
         if number == last:
-            assert samples_before(loader) == min(8 * (last + 1), 101)
+            assert samples_before(loader) == 8 * (last + 1)
+
+
+def test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch(open_dataset):
+    def with_the_end(batches):
+        yield from islice(batches, 12)
+        yield from list(batches)
+
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in islice(fetch_ahead(with_the_end(iter(loader)), 1), 12):
+        loop.train(batch)
+    assert samples_before(loader) == 96
+
+
+def test_a_prefetcher_that_copies_may_read_from_another(open_dataset):
+    def prefetch(batches):
+        held = None
+        for batch in batches:
+            batch = {"x": batch["x"].clone()}
+            if held:
+                yield held
+            held = batch
+        yield held
+
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for number, batch in enumerate(prefetch(prefetch(loader)), 1):
+        loop.train(batch)
+        assert samples_before(loader) == min(8 * number, 101)
+
+
+def test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for number, batch in enumerate(fetch_ahead(copies(loader), 1)):
+        if number != 12:
+            loop.train(batch)
+    of_other_ranks = loader.state_dict()
+    torch.ones(1, requires_grad=True).backward()
+    assert loader.state_dict() == of_other_ranks
 
 
 @pytest.mark.filterwarnings("ignore")

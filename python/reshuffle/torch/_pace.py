@@ -27,6 +27,8 @@ class Pace:
         """Whether work has followed each batch before the next was fetched."""
         self.held: Held = Held(earlier.held if earlier else None)
         self._first_burst = self._passed_over = 0
+        # How many had been taken when the stream ran out, if no work had followed the last fetch by then.
+        self._ran_out_idle_at: int | None = None
         self._bursts: Counter[int] = earlier._bursts.copy() if earlier else Counter()
         # How many backward passes and rounds a batch has had, at one time or another.
         self._rates: set[tuple[float, float]] = set(earlier._rates) if earlier else set()
@@ -54,6 +56,11 @@ class Pace:
     def works_on_each_batch(self) -> bool:
         """Whether a backward pass usually follows a batch at once, so that one with none was passed over."""
         return self.passes > 0 and not self.held.is_holding and (self._usual_burst or self._first_burst) == 1
+
+    def run_out(self) -> None:
+        """Takes in the fetch that found no more batches."""
+        if self.has_worked and self.has_new_batches:
+            self._ran_out_idle_at = self.taken
 
     def add_work(
         self, passes: int, rounds: int, *, is_at_end: bool, is_closed: bool, is_one_step: bool
@@ -107,6 +114,13 @@ class Pace:
         self._passes_before, self._rounds_before = self.passes, self.rounds
 
     def _held(self, is_closed: bool) -> int:
+        # A wrapper that is one ahead hands a batch over at each fetch, also one that the loop passes over.
+        if (
+            self._ran_out_idle_at == self.taken
+            and self._lead == self._usual_burst == 1
+            and self._latest_work[0]
+        ):
+            return 0
         held = self._lead + min(self._burst, self._usual_burst) - max(self._done_since_burst(), 1)
         # A wrapper hands over what it holds only once nothing more comes.
         return max(held, 0 if is_closed else self._lead)

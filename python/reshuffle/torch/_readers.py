@@ -281,6 +281,8 @@ class Readers:
             self._has_read_on |= reader in self._readers and reader.has_read_on
             if reader.has_run_out:
                 reader.consumer = current_consumer()
+                if not self._is_beside_the_loop(reader):
+                    reader.pace.run_out()
                 reader.has_left_gradients |= reader.trained < reader.taken and bool(last_gradients())
                 if reader in self._readers and self._is_evaluation(reader):
                     self._trainer, reader.trained = reader, reader.taken
