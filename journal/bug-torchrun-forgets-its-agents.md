@@ -36,3 +36,5 @@ The slow cases of the last test still leave expiry to the clock. The 48 fault ru
 
 One other test failed under leaps, `test_the_wait_runs_from_the_last_trainers_request_while_its_worker_is_paused` in `tests/test_one_fault.py`. A request is stamped by the wall clock, so
 `wait_s` takes in a leap, and the test bounded it by the monotonic clock. It now bounds it by the wall clock, and passed 10 of 10 with a leap every 0.4 s.
+
+The whole Python suite but for the slow tests then ran with a leap every 8 s, and the 402 tests of faults, masters, stores, clients and Ray with one every second. No leap failed any.
