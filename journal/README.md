@@ -137,6 +137,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The Trainer's `save_state` wrote an old position](bug-save-state-wrote-an-old-position.md)
 - [A second Lightning Trainer reset the first one's position](bug-a-second-trainer-reset-the-position.md)
 - [A count from an epoch's last batch skipped the next epoch](bug-a-last-batchs-count-skipped-the-next-epoch.md)
+- [An epoch never ended under `drop_last`](bug-drop-last-never-ended-an-epoch.md)
 - [A loop that counted its batches never left a short rest](bug-a-counted-loop-never-left-a-short-rest.md)
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
@@ -155,12 +156,15 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Short passes trained on the same batches](bug-short-passes-repeated.md)
 - [The Trainer's `eval_loss` was too high](bug-eval-loss-weighed-twice.md)
 - [The Trainer's `eval_loss` was multiplied by the number of ranks](bug-eval-loss-times-the-ranks.md)
+- [The Trainer's evaluation replaced labels, and kept an old collator](bug-the-trainer-replaced-labels.md)
 - [A data module of another name lost the position](bug-a-renamed-data-module.md)
 - [Lightning missed the batches whose gradients waited for the next epoch](bug-lightning-lost-waiting-gradients.md)
 - [A Lightning module that took no step was misjudged either way](bug-lightning-took-no-step.md)
 - [Lightning validated early after a resume](bug-lightning-validated-early.md)
 - [Lightning, and wrappers that read ahead](bug-lightning-and-wrappers-that-read-ahead.md)
 - [Lightning resumed a bare `EpochLoader` at epoch 0](bug-lightning-was-given-an-epoch-loader.md)
+- [Lightning could not evaluate on the training loader](bug-lightning-evaluated-on-the-training-loader.md)
+- [Accelerate could not load its state after a retry](bug-accelerate-could-not-load-after-a-retry.md)
 - [A StatefulDataLoader's state skipped an epoch if it followed `set_epoch`](bug-a-count-of-the-epoch-before.md)
 - [The validation split was divided again behind a wrapper](bug-validation-divided-behind-a-wrapper.md)
 - [Spawned ranks shared one dataset's memory](bug-spawned-ranks-shared-a-cursor.md)
@@ -172,6 +176,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An error in a transform ended the epoch in silence](bug-transform-error-ended-the-epoch.md)
 - [Validation counted samples twice, or weighed them wrongly](bug-validation-counted-samples-unequally.md)
 - [Validation raised while a lost machine awaited its eviction](bug-validation-did-not-wait-for-eviction.md)
+- [A lone survivor kept its old slice, and missed the rest](bug-a-lone-survivor-kept-its-old-slice.md)
 - [A kill during a save broke the next run of two examples](bug-examples-killed-while-saving.md)
 
 ### The corpus
@@ -221,6 +226,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--manifest` hid a change to the corpus](bug-a-manifest-hid-a-changed-corpus.md)
 - [A new job under `--manifest` never looked at its corpus](bug-a-new-job-never-looked-at-its-corpus.md)
 - [A returning head let a changed corpus through](bug-a-returning-head-let-a-changed-corpus-through.md)
+- [The manifest of a refused attempt stood in the way of the next](bug-the-manifest-of-a-refused-attempt.md)
 - [A sender waited where it should exit, and exited where it should wait](bug-a-sender-waited-for-the-wrong-corpus.md)
 - [A flipped bit on a control link stalled a job](bug-a-flipped-bit-stalled-a-job.md)
 - [Three right launches were refused as they prepared](bug-three-launches-were-refused-as-they-prepared.md)
@@ -316,6 +322,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Slow blocks were taken for silence](bug-slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](bug-no-multicast-stalls-the-link.md): noise in the measure of loss
+- [Congestion passed for a loss that no cut cures](bug-congestion-was-put-up-with.md): other senders hid a sender's cuts
 - [Listening at the wrong address](bug-listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 - [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller

@@ -179,6 +179,43 @@ def test_a_node_with_no_manifest_waits_for_a_mount_in_mid_job(up, corpus, tmp_pa
     assert_goes_on(cluster, name, corpus)
 
 
+@pytest.mark.parametrize("mount_point_stays", [False, True])
+def test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_called(
+    up, corpus, tmp_path, mount_point_stays
+):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    away = (tmp_path / "corpus").rename(tmp_path / "away")
+    if mount_point_stays:
+        (tmp_path / "corpus").mkdir()
+    restart(cluster, "m0", wiped=True)
+    await_a_wait_or_exit(cluster, "m0")
+    away.rename(tmp_path / "corpus")
+    assert_goes_on(cluster, "m0", corpus)
+
+
+@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
+def test_a_standby_with_no_manifest_waits_for_a_mount_at_another_path_than_the_leaders(
+    up, corpus, tmp_path, etcd_flags
+):
+    cluster = up(3, *NO_SPARE, *etcd_flags)
+    cluster.epoch(0)
+    describe_second_master(cluster)
+    set_flag(cluster, "m1", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
+    cluster.restart("m1")
+    wait_until((Path(flag(cluster, "m1", "--dir")) / "job.json").exists, "m1 has copied the record")
+    cluster.kill("m1")
+    (tmp_path / "own.manifest").unlink()
+    away = copy.rename(tmp_path / "away")
+    cluster.restart("m1")
+    await_a_wait_or_exit(cluster, "m1")
+    away.rename(copy)
+    wait_until(lambda: cluster.exit_status("m1") or (tmp_path / "own.manifest").exists(), "m1 has indexed")
+    assert cluster.exit_status("m1") is None
+
+
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
 def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
     cluster = up(3, *NO_SPARE)
@@ -189,6 +226,42 @@ def test_a_sender_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, c
     await_a_wait_or_exit(cluster, "s0")
     undo()
     assert_goes_on(cluster, "s0", corpus)
+
+
+def restart_until_it_waits(cluster, name):
+    def waits():
+        return cluster.log.read_text().count("waiting for the corpus")
+
+    if cluster.is_running(name):
+        cluster.kill(name)
+    before = waits()
+    cluster.restart(name)
+    wait_until(lambda: waits() > before or cluster.exit_status(name) is not None, f"{name} waits or exits")
+    assert cluster.exit_status(name) is None
+
+
+@pytest.mark.usefixtures("folder")
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_sender_that_waits_for_the_corpus_waits_again_after_a_restart(up, corpus, tmp_path, is_named):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    argv = cluster.nodes["s0"]["argv"]
+    at = argv.index("--manifest")
+    argv[at : at + 2] = ["--manifest", str(tmp_path / "own.manifest")] if is_named else []
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    restart_until_it_waits(cluster, "s0")
+    undo()
+    assert_goes_on(cluster, "s0", corpus)
+
+
+def test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back(up, corpus, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    set_flag(cluster, "s0", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
+    change_a_file(corpus, copy)
+    restart_until_it_waits(cluster, "s0")
 
 
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
@@ -424,6 +497,40 @@ def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corp
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
+@pytest.mark.parametrize("chooser", ["up", "index"])
+def test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it(
+    up, corpus, tmp_path, chooser
+):
+    cluster = up(3)
+    cluster.epoch(0)
+    (manifest := Path(flag(cluster, "s0", "--manifest"))).unlink()
+    add_a_file(corpus, folder := tmp_path / "corpus")
+    restart_until_it_waits(cluster, "s0")
+    if chooser == "up":
+        cluster.stop()
+        argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
+    else:
+        cluster.kill("s0")
+        subprocess.run(["reshuffle", "index", folder, "--manifest", manifest], check=True)
+        argv = cluster.nodes["s0"]["argv"]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+
+
+def test_a_master_waits_though_a_standby_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "shared.manifest")
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    describe_second_master(cluster)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby has indexed the corpus")
+    cluster.kill("m1")
+    restart_until_it_waits(cluster, "m0")
+    undo()
+    assert_goes_on(cluster, "m0", corpus)
+
+
 def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up, corpus, tmp_path):
     cluster = up(3)
     cluster.epoch(0)
@@ -432,6 +539,38 @@ def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up,
     add_a_file(corpus, tmp_path / "corpus")
     argv = ["reshuffle", "up", "--corpus", tmp_path / "corpus", "--dir", cluster.run, "--workers", "3"]
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
+
+
+@pytest.mark.parametrize("mistake", ["a stray", "another corpus", "other settings", "a stray, and no master"])
+def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
+    up, corpus, tmp_path, mistake
+):
+    cluster = up(3)
+    before = {name: list(part.keys) for name, part in cluster.epoch(0).items()}
+    cluster.stop()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    if mistake.endswith("no master"):
+        shutil.rmtree(cluster.nodes["m0"]["dir"])
+    write_corpus(tmp_path / "other", 50)
+    undo = add_a_file(corpus, tmp_path / "corpus")
+    folder = tmp_path / ("other" if mistake == "another corpus" else "corpus")
+    flags = ["--exclude", "stray"] if mistake == "other settings" else []
+    argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3", *flags]
+    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    undo()
+    with Cluster(tmp_path / "corpus", cluster.run, 3) as again:
+        assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
+
+
+def test_up_resumes_with_no_manifest_though_what_was_excluded_is_gone(up, corpus, tmp_path):
+    (left_out := tmp_path / "corpus/upload.tmp").write_bytes(b"left out")
+    cluster = up(3, "--exclude", "*.tmp")
+    cluster.epoch(0)
+    cluster.stop()
+    left_out.unlink()
+    Path(flag(cluster, "m0", "--manifest")).unlink()
+    with Cluster(tmp_path / "corpus", cluster.run, 3, "--exclude", "*.tmp") as again:
+        assert_whole(again.epoch(1), corpus)
 
 
 def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):

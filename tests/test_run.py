@@ -16,6 +16,7 @@ import reshuffle
 from cluster import free_port, is_running, wait_until, write_corpus
 from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
+from web_store import serving
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 # Like torchrun, it starts a process in a session of its own. That one ignores SIGTERM.
@@ -574,6 +575,15 @@ def test_a_manifest_left_in_the_line_does_not_pass_the_last_corpus_off_as_the_ne
         assert_refused_by_all(site.launch("ab", *flags, command=["true"]), "--manifest")
 
 
+def test_a_manifest_does_not_hide_that_a_link_to_a_larger_corpus_has_taken_its_place(site, corpus, tmp_path):
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest"), 0, corpus)
+    finish(machines)
+    ((tmp_path / "corpus").rename(tmp_path / "next") / "new").write_bytes(b"new")
+    (tmp_path / "corpus").symlink_to("next")
+    assert_refused_by_all(site.launch("a", "--manifest", "manifest", command=["true"]), "was added")
+
+
 @pytest.mark.parametrize("change", ["rewritten", "removed"])
 def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus, tmp_path, change):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
@@ -612,6 +622,19 @@ def test_a_new_job_is_not_given_the_rows_that_were_staged_for_its_manifest(site,
     assert_refused_by_all([machine], "0.jsonl changed")
 
 
+def test_a_new_job_with_a_manifest_refuses_a_tar_that_has_grown_into_its_padding(site, tmp_path):
+    (tmp_path / "corpus").mkdir()
+    for name in ("a.txt", "b.txt"):
+        (tmp_path / name).write_text(name)
+    subprocess.run(["tar", "cf", shard := tmp_path / "corpus/0.tar", "a.txt"], cwd=tmp_path, check=True)
+    os.utime(shard, (0, 0))
+    subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
+    size = shard.stat().st_size
+    subprocess.run(["tar", "rf", shard, "b.txt"], cwd=tmp_path, check=True)
+    assert shard.stat().st_size == size
+    assert_refused_by_all([site.start("a", "--manifest", "manifest", command=["true"])], "0.tar changed")
+
+
 def test_a_new_job_with_a_manifest_only_lists_files_that_its_senders_will_check(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     # To hash it would be to refuse it.
@@ -629,6 +652,40 @@ def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(s
     wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it begins or ends")
     assert machine.process.poll() is None
     train([machine], 1, corpus)
+
+
+@pytest.mark.parametrize("path", ["mount/corpus", "link/corpus"])
+def test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_is_unmounted(
+    site, corpus, tmp_path, path
+):
+    (mount := tmp_path / "mount").mkdir()
+    (tmp_path / "link").symlink_to(mount)
+    (tmp_path / "corpus").rename(mount / "corpus")
+    subprocess.run(["reshuffle", "index", path, "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := site.launch("a", "--manifest", "manifest", "--corpus", path), 0, corpus)
+    finish(machines)
+    (mount / "corpus").rename(tmp_path / "unmounted")
+    assert_refused_by_all(site.launch("a", "--manifest", "manifest", "--corpus", "mount/typo"), "typo")
+    train(machines := site.launch("a", "--manifest", "manifest", "--corpus", path), 1, corpus)
+    finish(machines)
+    # The corpus has not moved, so the job may go on beside a stray file.
+    ((tmp_path / "unmounted").rename(mount / "corpus") / "stray").write_bytes(b"stray")
+    train(site.launch("a", "--manifest", "manifest", "--corpus", path), 2, corpus)
+
+
+def test_a_job_with_a_manifest_resumes_with_keys_that_may_not_list_its_bucket(site, folder, monkeypatch):
+    (folder / "bucket").mkdir()
+    for key, sample in (corpus := {"a.bin": b"a" * 2000, "b.bin": b"b" * 2000}).items():
+        (folder / "bucket" / key).write_bytes(sample)
+    with serving(folder) as server:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        subprocess.run(["reshuffle", "index", "s3://bucket", "--manifest", folder / "manifest"], check=True)
+        flags = ("--corpus", "s3://bucket", "--manifest", folder / "manifest")
+        train(machines := site.launch("a", *flags), 0, corpus)
+        finish(machines)
+        server.may_list = False
+        train(site.launch("a", *flags), 1, corpus)
 
 
 def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(site, corpus, tmp_path):
@@ -653,6 +710,28 @@ def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus,
     assert_refused_by_all(site.launch("a", command=["true"]), "undo")
     stray.unlink()
     train(site.launch("a"), 1, corpus)
+
+
+def test_a_change_to_the_corpus_can_be_undone_after_a_new_head_has_refused_it(site, corpus, tmp_path):
+    train(machines := site.launch("ab"), 0, corpus)
+    finish(machines)
+    shutil.rmtree(tmp_path / "cache")
+    (stray := tmp_path / "corpus/stray").write_bytes(b"stray")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.rename(stray := tmp_path / "corpus/another")
+    assert_refused_by_all(site.launch("cb", command=["true"]), "undo")
+    stray.unlink()
+    assert train(site.launch("cb"), 1, corpus) == ["w0", "w1"]
+
+
+def test_a_new_head_resumes_a_job_though_what_was_excluded_is_gone(site, corpus, tmp_path):
+    (left_out := tmp_path / "corpus/upload.tmp").write_bytes(b"left out")
+    train(machines := site.launch("ab", "--exclude", "*.tmp"), 0, corpus)
+    finish(machines)
+    left_out.unlink()
+    shutil.rmtree(tmp_path / "cache")
+    assert_refused_by_all(site.launch("cb", "--exclude", "*.typo", command=["true"]), "matches nothing")
+    assert train(site.launch("cb", "--exclude", "*.tmp"), 1, corpus) == ["w0", "w1"]
 
 
 def test_the_folders_own_manifest_can_be_given(site, corpus):

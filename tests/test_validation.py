@@ -19,6 +19,7 @@ from cluster import PATIENCE_S, assert_whole, in_parallel, torchrun, wait_until,
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
 from test_dataset import run_group
+from test_elastic import leave_only
 from test_image_folder import write_images
 
 
@@ -207,6 +208,47 @@ def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tm
     assert [sorted(it) for it in seen.values()] == [sorted(split), *[["other"]] * others]
 
 
+@pytest.fixture
+def predict(up, corpus, tmp_path):
+    """Gives what one Trainer predicts for 10 samples with a `collate_fn`. Their labels are their numbers."""
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Model(torch.nn.Linear):
+        def forward(self, tokens, labels, names=None):
+            return {"loss": labels.float().mean(), "logits": labels * 2}
+
+    write_split(tmp_path / "corpus", 10)
+    socket = up(1, "--validation", "val").socket("w0")
+    split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
+    trainer = Trainer(Model(1, 1), TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=4))
+
+    def with_collator(collate):
+        trainer.data_collator = collate
+        return trainer.predict(split)
+
+    return with_collator
+
+
+def as_a_bag(numbers):
+    return {"tokens": torch.zeros(sum(numbers) + 5), "labels": torch.tensor(numbers)}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("first", [{}, {"names": ["text"]}], ids=str)
+def test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field(predict, first):
+    predicted = predict(lambda numbers: first | as_a_bag(numbers))
+    assert sorted(predicted.label_ids) == sorted(predicted.predictions // 2) == list(range(10))
+    assert predicted.metrics["test_loss"] == pytest.approx(4.5)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainer_takes_a_new_collator_for_the_same_split(predict):
+    predict(as_a_bag)
+    assert min(predict(lambda numbers: as_a_bag([it + 100 for it in numbers])).label_ids) == 100
+
+
 def make_datasets_and_then_the_group(rank, rendezvous, socket):
     training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
@@ -223,6 +265,18 @@ def test_datasets_may_be_made_before_a_group_that_no_launcher_describes(up, corp
     write_split(tmp_path / "corpus", 24)
     arguments = f"file://{tmp_path}/rendezvous", up(1, "--validation", "val").socket("w0")
     torch.multiprocessing.spawn(make_datasets_and_then_the_group, arguments, nprocs=2)
+
+
+@pytest.mark.parametrize("processes", [0, 1])
+def test_a_survivor_with_no_process_group_validates_on_the_whole_split(up, corpus, tmp_path, processes):
+    split = write_split(tmp_path / "corpus", 12)
+    cluster = up(2, "--validation", "val")
+    cluster.epoch(0)
+    leave_only(cluster, "w0")
+    loader = DataLoader(ValidationDataset(cluster.socket("w0"), timeout=PATIENCE_S), 4, num_workers=processes)
+    assert sorted(keys_in(loader)) == sorted(split)
+    cluster.epoch(1, ["w0"])
+    assert sorted(keys_in(loader)) == sorted(split)
 
 
 def validate_before_the_other_machine_is_removed(_rank, socket):

@@ -104,17 +104,23 @@ pub fn run(args: Args) -> Result<()> {
             return Ok(manifest);
         }
         let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
-        let index = || indexing::index(&corpus.location, &manifest_path, &options);
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
         let has_one = Manifest::open(&manifest_path).is_ok();
         let can_guess = has_one && !vouches;
+        let index = || {
+            indexing::index(&corpus.location, &manifest_path, &options).inspect(|made| {
+                if !has_one && args.corpus.names_a_manifest() {
+                    indexing::note_as_found(&manifest_path, made);
+                }
+            })
+        };
         let is_meant = |it: &&JobSpec| {
             vouches
                 && is_the_jobs_corpus
                 && args.launch.is_none()
                 && (it.seed, it.spare) == (job.seed, job.spare)
         };
-        // A --manifest of other samples asks for another job, unless a sender has made it, so a master that waits must
+        // A --manifest of other samples asks for another job, unless a node has made it, so a master that waits must
         // not make one. What lies in the cache may always be a sender's, of the corpus as it found it.
         let is_given = args.corpus.names_a_manifest() && indexing::is_chosen(&manifest_path);
         if !is_given && let Some(job) = recorded.as_ref().filter(is_meant) {
@@ -162,13 +168,22 @@ pub fn run(args: Args) -> Result<()> {
             | CorpusError::Unusable { .. }
             | CorpusError::Unavailable { .. }),
         ) if !vouches => {
-            // What an `--exclude` matched may be gone by now.
-            let may_be_no_typo =
-                matches!(error, CorpusError::Unusable { .. }) && !corpus.selection.exclude.is_empty();
+            // What an `--exclude` matched may be gone by now, and a new machine's mount may be yet to come.
+            let may_be_no_typo = match error {
+                CorpusError::Unusable { .. } => !corpus.selection.exclude.is_empty(),
+                CorpusError::NoCorpus { .. } | CorpusError::Empty { .. } => recorded.is_none(),
+                _ => false,
+            };
             let manifest = match Manifest::open(&manifest_path) {
                 Ok(manifest) => manifest,
                 Err(_) if may_be_no_typo && is_called_by(&mut network, &error.to_string(), |_| true)? => {
-                    network.reject_callers_during(|| indexing::index_to_join(&corpus, &manifest_path))??
+                    let index = || indexing::index_to_join(&corpus, &manifest_path);
+                    let made =
+                        network.reject_callers_during(|| indexing::outlasting_outages(|| true, index))??;
+                    if args.corpus.names_a_manifest() {
+                        indexing::note_as_found(&manifest_path, &made);
+                    }
+                    made
                 }
                 Err(_) => return Err(error.into()),
             };

@@ -2,8 +2,9 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
+    cell::LazyCell,
     panic,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant, UNIX_EPOCH},
@@ -125,7 +126,8 @@ impl Launch {
             return Ok(());
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[]));
+        let running = EarlierJob { job: start.job, origin: Some(self.request().origin), machines: 1 };
+        let index = move || _ = send.send(launch.index(&Roles::default(), &[running]));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
@@ -409,15 +411,10 @@ impl Launch {
                         .is_ok_and(|given| earlier_jobs.iter().any(|it| self.resumes(it, &given))) => {}
                 outcome => outcome?,
             }
-            // A sender that has a manifest would wait for the folder to come back.
-            if let (Location::Folder(folder), true) = (&corpus.location, roles.has(NodeKind::Sender)) {
-                ensure!(folder.exists(), CorpusError::NoCorpus { corpus: corpus.location.to_string() });
-            }
             let manifest = Manifest::open(&path)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_corpus(&corpus, &manifest, earlier_jobs)?;
-                indexing::stage(&corpus, &manifest)?;
+                self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
             }
             manifest
         } else if self.args.new_job {
@@ -427,12 +424,18 @@ impl Launch {
                 &IndexOptions { refresh: true, ..corpus.index_options() },
             )?
         } else {
-            indexing::index_after(&self.folder.manifest(), &corpus, &path).map_err(|error| match error {
-                CorpusError::Changed { name, change, .. } => anyhow!(
-                    "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any job \
-                     that was begun on it and train on what is there"
-                ),
-                error => error.into(),
+            indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
+                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
+                    format!(
+                        "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
+                         job that was begun on it and train on what is there"
+                    )
+                }),
+                // What an `--exclude` matched may be gone by now.
+                CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
+                    Ok(self.remake(&corpus, &path, earlier_jobs)?.ok_or(error)?)
+                }
+                error => Err(error.into()),
             })?
         };
         if roles.has(NodeKind::Master) {
@@ -447,37 +450,73 @@ impl Launch {
         Ok(manifest)
     }
 
+    /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
+    /// refused leaves the manifest of the corpus as it found it.
+    fn remake(
+        &self,
+        corpus: &CorpusSpec,
+        path: &Path,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<Option<Manifest>> {
+        let (cached, request) = (Manifest::open(path).ok(), self.request());
+        let mut jobs = earlier_jobs.to_vec();
+        jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
+        if let Some(cached) = &cached {
+            let matters = jobs.is_empty() && self.args.etcd_job.is_some();
+            jobs.extend(self.job_in_etcd(cached, || matters)?);
+            jobs.retain(|it| !self.resumes(it, cached));
+        }
+        if jobs.is_empty() {
+            return Ok(None);
+        }
+        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
+    }
+
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
-    fn check_corpus(&self, corpus: &CorpusSpec, given: &Manifest, earlier_jobs: &[EarlierJob]) -> Result<()> {
+    fn check_and_stage(
+        &self,
+        corpus: &CorpusSpec,
+        given: &Manifest,
+        earlier_jobs: &[EarlierJob],
+    ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let is_new =
-            resumed.is_empty() && !self.job_in_etcd(given).is_some_and(|it| self.resumes(&it, given));
+        let would_refuse_a_new_job = || indexing::check_files(corpus, given, Strays::Refuse, false).is_err();
+        let is_new = resumed.is_empty()
+            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
-        let places = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()?.corpus.as_ref()));
-        let here = self.request().origin.corpus;
-        let has_moved = !places.is_empty() && here.is_none_or(|here| !places.contains(&&here));
+        let here = self.request().origin;
+        let origins = Vec::from_iter(
+            resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
+        );
+        let has_moved = !origins.is_empty() && origins.iter().all(|it| it.corpus != here.corpus);
         let must_be_there = is_new || has_moved;
         let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
         let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
         let check = || indexing::check_files(corpus, given, strays, has_copies);
         let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
-        let is_unmounted = || match &corpus.location {
-            Location::Folder(folder) => folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
-            _ => false,
+        let is_empty = |folder: &Path| folder.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+        // A path that the job has had is no typo. No link can be followed to a folder that is missing.
+        let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
+        let cause_of_absence = match (&outcome, &corpus.location) {
+            (Err(CorpusError::NoCorpus { corpus }), Location::Folder(_)) if is_the_jobs_path => {
+                Some(format!("{corpus} does not exist"))
+            }
+            _ if must_be_there => None,
+            (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
+            (Err(_), Location::Folder(folder)) if is_empty(folder) => {
+                Some(format!("{} is empty", corpus.location))
+            }
+            _ => None,
         };
         // The workers' disks may hold all that the job needs.
-        if let Err(error) = &outcome
-            && !must_be_there
-            && (error.is_transient() || is_unmounted())
-        {
-            let cause = if error.is_transient() {
-                error.to_string()
-            } else {
-                format!("{} is empty", corpus.location)
-            };
+        if let Some(cause) = cause_of_absence {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
+            // Keys that may not list the corpus may still read it.
+            if outcome.is_err_and(|it| it.is_denied()) {
+                indexing::stage(corpus, given)?;
+            }
             return Ok(());
         }
         outcome.map_err(|error| match error {
@@ -486,15 +525,31 @@ impl Launch {
                 given.path().display()
             ),
             error => error.into(),
-        })
+        })?;
+        Ok(indexing::stage(corpus, given)?)
     }
 
-    /// What etcd has under the name of this line's job, if it answers. New machines know of the job in no other way.
-    fn job_in_etcd(&self, manifest: &Manifest) -> Option<EarlierJob> {
-        let id = self.args.job.spec(manifest).id();
-        let etcd = self.args.has_etcd().then(|| self.args.etcd_of(id).ok())??;
-        let spec = etcd.at_any_member(Etcd::record).ok()??.state.spec;
-        Some(EarlierJob { job: Job { id: spec.id(), scheme: spec.scheme }, origin: None, machines: 0 })
+    /// What etcd has under the name of this line's job. New machines know of the job in no other way. A sender's
+    /// machine may never reach etcd, so that is waited for only if its answer `matters`.
+    fn job_in_etcd(&self, manifest: &Manifest, matters: impl FnOnce() -> bool) -> Result<Option<EarlierJob>> {
+        if !self.args.has_etcd() {
+            return Ok(None);
+        }
+        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id())?;
+        let (matters, mut wait) = (LazyCell::new(matters), Wait::new(self.args.launch_timeout));
+        let spec = loop {
+            match etcd.at_any_member(Etcd::record) {
+                Ok(record) => break record.map(|it| it.state.spec),
+                Err(line) if *matters => wait.go_on(&format!("etcd; {line}"))?,
+                Err(_) => break None,
+            }
+            thread::sleep(ASK_AGAIN_AFTER);
+        };
+        Ok(spec.map(|it| EarlierJob {
+            job: Job { id: it.id(), scheme: it.scheme },
+            origin: None,
+            machines: 0,
+        }))
     }
 
     fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
