@@ -18,7 +18,7 @@ Reading the rigs showed two ways in which tests could still meet.
 The search found another fault: `test_torchrun_trains_through_a_dead_master_and_leaves_a_report` failed if the id of the master that it had killed was in use again by its end. It now goes by the start time too.
 
 **Then we read every place that sends a signal.** The cause of that `run`'s end is still unknown, but these could reach a stranger:
-- `tests/test_ray.py` and `tests/test_open_bugs.py` killed a process group after reaping its leader, and `benchmarks/soak.py` could. They now kill it first.
+- `tests/test_ray.py` and `tests/test_open_bugs.py` killed a process group after reaping its leader, and `benchmarks/soak.py` could. The tests now kill it first. The soak kills the group only of a trainer that is still alive, so it leaves the loaders of one that ended by itself.
 - Tests signalled ids that they had listed earlier, at times seconds earlier, and `family` could follow an id that had passed on. A listed id is now a `Pid`, which knows its start time and signals through a pidfd.
 
 The check of promises has a namespace of ids to itself. `tests/test_rigs.py` gives an id to a second process, which the signal must miss.
