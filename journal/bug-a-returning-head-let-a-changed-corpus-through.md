@@ -12,3 +12,9 @@
 **Test.** `test_a_job_is_kept_though_its_head_was_away_when_the_corpus_moved` in `tests/test_run.py`.
 
 **Case.** `returning_head_lets_a_changed_corpus_through`.
+
+**A worker without the mount.** The fix let every machine say that the corpus had not moved, even one that had never seen it, and so had noted its path with no link followed.
+When a larger corpus took the link's place, `run --manifest` trained on 120 of its 200 files. Found by a tester of the corpus (case `a_worker_without_the_mount_hides_a_move`).
+Now the corpus has also moved if any machine remembers that a link on this line led elsewhere, unless the machine that checks it remembers it where it is now.
+The cost: where the line leads to different places on different machines, a sender's machine that is new to the job refuses a file that the manifest does not name.
+The test is `test_a_machine_without_the_mount_does_not_hide_that_the_corpus_has_moved`.

@@ -584,6 +584,29 @@ def test_a_manifest_does_not_hide_that_a_link_to_a_larger_corpus_has_taken_its_p
     assert_refused_by_all(site.launch("a", "--manifest", "manifest", command=["true"]), "was added")
 
 
+def test_a_machine_without_the_mount_does_not_hide_that_the_corpus_has_moved(site, corpus, tmp_path):
+    def launch(**options):
+        flags = ("--manifest", "manifest", "--corpus", "mount/corpus")
+        options |= {"NNODES": 2, "MASTER_ADDR": "127.0.0.1"}
+        hides = 'mount -t tmpfs none mount && exec "$@"'
+        prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", hides, "sh"]
+        head = site.start("a", *flags, NODE_RANK=0, **options)
+        return [head, site.start("b", *flags, NODE_RANK=1, prefix=prefix, **options)]
+
+    (tmp_path / "mount").mkdir()
+    (link := tmp_path / "mount/corpus").symlink_to(tmp_path / "corpus")
+    subprocess.run(["reshuffle", "index", link, "--manifest", "manifest"], cwd=tmp_path, check=True)
+    train(machines := launch(), 0, corpus)
+    finish(machines)
+    # While the link stays, the job may go on beside a stray file.
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    train(machines := launch(), 1, corpus)
+    finish(machines)
+    link.unlink()
+    (tmp_path / "corpus").rename(link)
+    assert_refused_by_all(launch(command=["true"]), "was added")
+
+
 @pytest.mark.parametrize("change", ["rewritten", "removed"])
 def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus, tmp_path, change):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)

@@ -488,7 +488,12 @@ impl Launch {
         let origins = Vec::from_iter(
             resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
         );
-        let has_moved = !origins.is_empty() && origins.iter().all(|it| it.corpus != here.corpus);
+        // A machine that lacks the corpus notes its path all the same, so only our own note outweighs a link's.
+        let own = self.folder.last_launch().filter(|last| resumed.iter().any(|it| it.job == last.job));
+        let was_here = own.and_then(|last| last.origin.as_ref()).is_some_and(|it| it.corpus == here.corpus);
+        let elsewhere = Vec::from_iter(origins.iter().filter(|it| it.corpus != here.corpus));
+        let led_elsewhere = elsewhere.iter().any(|it| it.typed == here.typed && it.corpus != it.typed);
+        let has_moved = !origins.is_empty() && elsewhere.len() == origins.len() || led_elsewhere && !was_here;
         let must_be_there = is_new || has_moved;
         let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
         let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
