@@ -577,17 +577,16 @@ fn leads_after_restarts(mut stage: Stage, copies: &[Option<&JobState>]) -> bool 
 fn no_empty_disk_removed_machine_or_disk_from_before_the_removal_vouches_for_the_few() {
     let (before, after) = (record().state, alone_after_a_removal(true).1);
     let (before, after) = (Some(&before), Some(&after));
-    let cases: [(bool, &[_]); 7] = [
+    let cases: [(bool, &[_]); 6] = [
         (true, &[None, None]),
         (true, &[None, after]),
-        (true, &[None, after, after]),
         (true, &[before]),
         (true, &[before, after]),
         (false, &[None, None]),
         (false, &[None, after]),
     ];
     let led = cases.map(|(is_confirmed, it)| leads_after_restarts(alone_after_a_removal(is_confirmed).0, it));
-    assert_eq!(led, [false; 7]);
+    assert_eq!(led, [false; 6]);
 }
 
 #[test]
@@ -596,6 +595,12 @@ fn a_power_cut_before_any_worker_has_saved_a_removal_takes_no_force() {
     assert!(leads_after_restarts(alone_after_a_removal(false).0, &[Some(&copy); 2]));
     assert!(leads_after_restarts(alone_after_a_removal(false).0, &[None, Some(&copy), Some(&copy)]));
     assert!(leads_after_restarts(alone_after_a_removal(false).0, &[None, Some(&copy), None]));
+}
+
+#[test]
+fn all_voters_go_on_after_a_power_cut_though_the_one_that_is_left_has_lost_its_disk() {
+    let (stage, copy) = alone_after_a_removal(true);
+    assert!(leads_after_restarts(stage, &[None, Some(&copy), Some(&copy)]));
 }
 
 #[test]

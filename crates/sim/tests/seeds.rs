@@ -132,6 +132,14 @@ fn seeds_that_have_failed_pass() {
     }
 }
 
+/// Each waited for an operator, though every voter was there.
+#[test]
+fn all_voters_go_on_whatever_a_removal_of_most_has_left_on_their_disks() {
+    for seed in [8_093_000_202, 8_093_000_332, 8_093_000_488] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
 /// The judge took a lease that had been refused for that of a slice held over.
 #[test]
 fn a_lease_that_is_refused_after_a_wipe_holds_nothing_over() {

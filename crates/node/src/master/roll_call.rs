@@ -182,9 +182,9 @@ impl Master {
     /// know that they were removed.
     fn majority_may_be_elsewhere(&self, now: Time) -> bool {
         let is_confirmed = self.record.is_minority_confirmed();
-        // Until then all voters together are a quorum whatever they have lost, as they are after any power cut.
+        // All voters together go on whatever they have lost, as they do after any power cut.
         let must_remember = self.electorate.leaves_a_few()
-            && (is_confirmed || !self.electorate.voters().iter().all(|name| self.hears(now, name)));
+            && !self.electorate.voters().iter().all(|name| self.hears(now, name));
         let live = self.workers.values().filter(|slot| slot.is_live(now));
         let mut heard = live.filter(|slot| !must_remember || self.remembers(slot, is_confirmed));
         self.witness() == Witness::Workers
