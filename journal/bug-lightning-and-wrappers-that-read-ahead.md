@@ -49,7 +49,11 @@ Behind a wrapper of another length our pass is whole. A resume scales Lightning'
 
 ## The Hugging Face Trainer
 
-Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead had the second bug. Now `get_batch_samples` tells a `Lead` of such a loader's batches. Test: `test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead`.
+Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which is still open. Test: `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.
+
+We had `get_batch_samples` tell a `Lead` of such a loader's batches, which passed that test. A tester of the trainers' fixes then found two subclasses that had been right, and now repeated batches: one merged pairs and kept the inherited `__len__`, and one copied its batches and passed over the first. Up to their first batch they make the same calls as one that fetches ahead. None of the three is commoner, so the fix was undone. Case: `diff_hf`.
+
+That case also shows, with or without the fix, that a resume reads on past the end of a subclass which ends each epoch early. No fix for that has been tried.
 
 ## Still open
 

@@ -20,6 +20,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. An error for those that merge refused a right one. |
 | `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). An error refused right wrappers too. |
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
+| `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead` | A fix [made other subclasses repeat batches](bug-lightning-and-wrappers-that-read-ahead.md#the-hugging-face-trainer), and was undone. |
 | `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
 | `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
 | `test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher` | [The lead is judged by a pass's first two bursts](bug-batches-fetched-ahead.md), and its end by the count of backward passes, which is that of a loop with one batch to go. No fix has been tried. |

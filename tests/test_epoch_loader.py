@@ -1033,11 +1033,7 @@ def test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter(lightning_p
     assert module.model.trained_on + resumed.model.trained_on == order
 
 
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("is_a_subclass", [False, True])
-def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(
-    open_dataset, order, tmp_path, is_a_subclass
-):
+def check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, *, is_a_subclass):
     from transformers import TrainingArguments
 
     from reshuffle.transformers import Trainer
@@ -1177,6 +1173,16 @@ def test_a_loop_may_pass_over_a_batch_at_either_end_behind_a_prefetcher(open_dat
             loop.train(batch)
         if number == last:
             assert samples_before(loader) == min(8 * (last + 1), 101)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(open_dataset, order, tmp_path):
+    check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, is_a_subclass=False)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead(open_dataset, order, tmp_path):
+    check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, is_a_subclass=True)
 
 
 @pytest.mark.filterwarnings("ignore")

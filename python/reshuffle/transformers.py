@@ -22,7 +22,6 @@ from transformers.trainer_pt_utils import find_batch_size
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
-from reshuffle.torch._lead import Lead
 from reshuffle.torch._loader import is_called_from, is_read_by
 
 __all__ = ["Trainer", "last_checkpoint"]
@@ -72,13 +71,6 @@ def _has_the_default_causal_loss(model: Any) -> bool:
 def _is_read_by_the_loop() -> bool:
     """Also where a subclass fetches a step's batches itself."""
     return is_read_by("transformers.") or is_called_from("get_batch_samples")
-
-
-def _handing_over(batches: Iterator[Any], loader: EpochLoader) -> Iterator[Any]:
-    for batch in batches:
-        loader._readers.hand_over([batch])
-        yield batch
-    loader._readers.end_wrapper()
 
 
 class _Start(NamedTuple):
@@ -138,7 +130,6 @@ class Trainer(transformers.Trainer):
     _resumed: TrainerState | None = None
     _start = _Start(0, 0)
     _training_loader: EpochLoader | None = None
-    _epoch_iterator: Iterator[Any] | None = None
     _losses: _Losses | None = None
     _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
     _loss_shifts_labels = False
@@ -168,7 +159,7 @@ class Trainer(transformers.Trainer):
         try:
             return super()._inner_training_loop(*args, **options)
         finally:
-            self._training_loader = self._epoch_iterator = None
+            self._training_loader = None
 
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
@@ -176,19 +167,6 @@ class Trainer(transformers.Trainer):
         if self._training_loader:
             self._training_loader.next_pass_length()
         return prepared
-
-    def get_batch_samples(self, epoch_iterator: Iterator[Any], *args: Any, **options: Any) -> Any:
-        """A subclass of our loader may fetch ahead. Behind a wrapper, the loader follows the steps itself."""
-        loader = self._training_loader
-        if loader is not None and type(loader).__iter__ is not EpochLoader.__iter__:
-            if epoch_iterator is not self._epoch_iterator:
-                self._epoch_iterator = epoch_iterator
-                is_one_for_one = len(loader) == loader._length
-                loader._readers.expect_wrapper(
-                    Lead(is_one_for_one=is_one_for_one, has_length=True, is_early=False)
-                )
-            epoch_iterator = _handing_over(epoch_iterator, loader)
-        return super().get_batch_samples(epoch_iterator, *args, **options)
 
     def get_train_dataloader(self) -> Any:
         # A second loader would take the dataset away from the one that is being trained on.
