@@ -7,8 +7,10 @@ And after an evaluation, `predict` on the same split passed over a new `data_col
 
 **Cause.** The stock loop repeats a batch's loss as if the batch were full. We mended that in any tensor of a full batch's shape, and took the number of samples from the first tensor. The split's loader was kept for as long as the dataset was the same.
 
-**Fix.** Only the loss is mended, which is gathered first. Samples are counted by the labels, if there are any. The loader is made anew for another collator or batch size.
+**Fix.** Only the loss is mended, which is gathered first. The split's loader says how many samples a batch has. The loader is made anew for another collator or batch size.
 
-**Cost.** None.
+The first fix counted them by the labels. A tester of the trainers' fixes found that a detector's, which are a list, then weighed a batch's loss by the objects in its first image. Case: `eval_loss_of_a_detector`.
 
-**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next in `test_validation.py`.
+**Cost.** The ranks of a split model exchange a number as a `ValidationLoader` is made. A sample that a collator drops still counts in its batch's weight, as in the stock Trainer, unless the loss is weighed by tokens.
+
+**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next two in `test_validation.py`.

@@ -217,7 +217,8 @@ def predict(up, corpus, tmp_path):
 
     class Model(torch.nn.Linear):
         def forward(self, tokens, labels, names=None):
-            return {"loss": labels.float().mean(), "logits": labels * 2}
+            numbers = labels if torch.is_tensor(labels) else tokens
+            return {"loss": numbers.float().mean(), "logits": numbers * 2}
 
     write_split(tmp_path / "corpus", 10)
     socket = up(1, "--validation", "val").socket("w0")
@@ -241,6 +242,14 @@ def test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field(predic
     predicted = predict(lambda numbers: first | as_a_bag(numbers))
     assert sorted(predicted.label_ids) == sorted(predicted.predictions // 2) == list(range(10))
     assert predicted.metrics["test_loss"] == pytest.approx(4.5)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainer_needs_no_row_for_each_sample_in_the_labels(predict):
+    def as_objects(numbers):
+        return {"tokens": torch.tensor(numbers), "labels": [{"boxes": torch.zeros(it + 1)} for it in numbers]}
+
+    assert predict(as_objects).metrics["test_loss"] == pytest.approx(4.5)
 
 
 @pytest.mark.filterwarnings("ignore")

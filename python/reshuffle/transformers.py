@@ -17,7 +17,6 @@ from torch.utils.data import DataLoader
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
-from transformers.trainer_pt_utils import find_batch_size
 
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
@@ -71,6 +70,24 @@ def _has_the_default_causal_loss(model: Any) -> bool:
 def _is_read_by_the_loop() -> bool:
     """Also where a subclass fetches a step's batches itself."""
     return is_read_by("transformers.") or is_called_from("get_batch_samples")
+
+
+class _CountedBatches:
+    """Knows how many samples the latest batch has. None of its tensors need have a row for each."""
+
+    def __init__(self, loader: ValidationLoader) -> None:
+        self._loader, self.samples = loader, 0
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_loader"), name)
+
+    def __len__(self) -> int:
+        return len(self._loader)
+
+    def __iter__(self) -> Iterator[Any]:
+        for turn, batch in enumerate(self._loader):
+            self.samples = self._loader._samples_in(turn)
+            yield batch
 
 
 class _Start(NamedTuple):
@@ -131,6 +148,7 @@ class Trainer(transformers.Trainer):
     _start = _Start(0, 0)
     _training_loader: EpochLoader | None = None
     _losses: _Losses | None = None
+    _evaluated: _CountedBatches
     _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
     _loss_shifts_labels = False
     _validation_loader: tuple[object, ValidationLoader] | None = None
@@ -204,8 +222,9 @@ class Trainer(transformers.Trainer):
             return super().evaluation_loop(dataloader, *args, **options)
         stock_gather, self.gather_function = self.gather_function, self._gather_uneven
         losses = self._losses = _Losses(self.args.device, skips_nan=self.args.logging_nan_inf_filter)
+        self._evaluated = _CountedBatches(dataloader)
         try:
-            output = super().evaluation_loop(cast(Any, dataloader), *args, **options)
+            output = super().evaluation_loop(cast(Any, self._evaluated), *args, **options)
         finally:
             self.gather_function, self._losses = stock_gather, None
         if (loss := losses.mean(self.accelerator)) is not None and output.metrics is not None:
@@ -216,9 +235,7 @@ class Trainer(transformers.Trainer):
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
         if self._losses is None:
             return super().prediction_step(model, inputs, *args, **options)
-        # The first tensor may have no row for each sample, as with a bag of tokens or a graph's nodes.
-        targets = [inputs[it] for it in self.label_names if it in inputs]
-        samples = find_batch_size(targets) or find_batch_size(inputs) or self.args.eval_batch_size
+        samples = self._evaluated.samples
         with self._own_means():
             labels = self._get_num_items_in_batch([inputs], self.args.device)
             outputs = super().prediction_step(model, inputs, *args, **options)

@@ -74,6 +74,12 @@ class Replica:
             dist.broadcast_object_list(message, reader, self._live_group())
             yield message[0]
 
+    def of_readers(self, number: int) -> list[int]:
+        """Each reader's `number`, in the order of their turns. A collective call."""
+        everyone: list[Any] = [None] * dist.get_world_size(self._live_group())
+        dist.all_gather_object(everyone, (dist.get_rank(), number), self._live_group())
+        return [dict(everyone)[it] for it in self.readers]
+
     def _live_group(self) -> "dist.ProcessGroup":
         if (group := self.group()) is None:
             raise Error("this loader's process group has been destroyed; make a new dataset and loader")

@@ -166,13 +166,19 @@ class ValidationLoader:
         batches = [range(samples * step // steps, samples * (step + 1) // steps) for step in range(steps)]
         options = {name: getattr(loader, name) for name in LOADER_OPTIONS}
         self._loader = DataLoader(dataset, batch_sampler=cast(Any, batches), **options)
-        self._turns = range(steps * (len(self._replica.readers) if self._replica else 1))
+        self._readers_samples = self._replica.of_readers(samples) if self._replica else [samples]
+        self._turns = range(steps * len(self._readers_samples))
 
     def __len__(self) -> int:
         return len(self._turns)
 
     def __iter__(self) -> Iterator[Any]:
         return Batches(self._attempts()) if self._replica else iter(self._loader)
+
+    def _samples_in(self, turn: int) -> int:
+        step, reader = divmod(turn, len(self._readers_samples))
+        samples, steps = self._readers_samples[reader], len(self._loader)
+        return samples * (step + 1) // steps - samples * step // steps
 
     def _attempts(self) -> Generator[Any, None, None]:
         return self._replica.broadcast(self._loader, self._turns) if self._replica else attempts(self._loader)
