@@ -8,8 +8,10 @@ Found by a tester of the clients. Case: `drop_last_never_ends_its_epoch`. 0.1.0 
 
 **Fix.** The dataset already watches its loaders' iterators. It notes when one that drops a short batch comes to its last, and a count that covers that batch then ends the epoch. The loop has asked for a batch before it counts it, so all ranks answer alike.
 
-**Cost.** None.
+At first any iterator's last batch counted, also that of a peek with a larger batch, so that a resume missed samples. Now the latest iterator decides, unless it is a peek beside one that has gone further. Found by a tester of the trainers' fixes. Case: `peek_with_a_larger_batch`.
+
+**Cost.** Such an epoch's rest is now empty, so a loop that would read the dropped samples by hand does not get them after a resume from there. And a loop from `state["epoch"]` that makes a `DataLoader(shuffle=True)` in each epoch gets PyTorch's `num_samples=0` error, as the same tester found. That is no new kind of fault: with no `drop_last` it happened at every epoch's end before. Start at `state["resume_at"]`.
 
 **Limit.** With `check_reads=False` the dataset sees no loader, and a wrapper's batches need not be of its samples. docs/resuming.md says to save `epoch + 1` there.
 
-**Test.** `test_an_epoch_is_over_after_its_last_full_batch_under_drop_last` in `test_dataset.py`.
+**Test.** `test_an_epoch_is_over_after_its_last_full_batch_under_drop_last` and the next in `test_dataset.py`.

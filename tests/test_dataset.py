@@ -228,6 +228,18 @@ def test_an_epoch_is_over_after_its_last_full_batch_under_drop_last(up, options)
     assert dataset.state_dict(12 * BATCH)["resume_at"] == 2
 
 
+def test_a_peek_with_a_larger_batch_ends_no_epoch_under_drop_last(up):
+    dataset = dataset_on(up(1), tail="drop")
+    dataset.set_epoch(0)
+    next(iter(DataLoader(dataset, 64, drop_last=True, num_workers=1)))
+    loader = DataLoader(dataset, BATCH, drop_last=True)
+    states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
+    assert [it["resume_at"] for it in states] == [0] * 11 + [1]
+
+    next(iter(DataLoader(dataset, BATCH)))
+    assert dataset.state_dict(12 * BATCH) == states[-1]
+
+
 def test_a_state_from_another_job_is_refused(up):
     first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
     first.set_epoch(0)

@@ -96,6 +96,8 @@ class Turn:
     """That place, and the counts of steps and of backward passes."""
     in_full_batches: int = 0
     """How many samples a pass under `drop_last` has, once one has come to its last batch."""
+    batches: int = 0
+    """How far the pass had come that last decided that."""
 
 
 class Watched(NamedTuple):
@@ -287,13 +289,16 @@ class ReadChecks:
         """A loader's process may have begun another, by loading a state."""
         (generation,) = self._generation.get()
         if self._turn and self._turn.generation != generation:
-            anew: dict[str, Any] = {"is_read_through": False, "idle_passes": 0, "in_full_batches": 0}
-            self._turn = replace(self._turn, generation=generation, **anew)
+            anew: dict[str, Any] = {"idle_passes": 0, "in_full_batches": 0, "batches": 0}
+            self._turn = replace(self._turn, generation=generation, is_read_through=False, **anew)
         return self._turn
 
     def _note_if_last(self, watched: Watched, batches: int) -> None:
-        if (size := watched.full_batch) and (turn := self._current_turn()) and batches == turn.length // size:
-            turn.in_full_batches = batches * size
+        """The latest iterator decides, unless it is a peek beside one that has gone further."""
+        if (turn := self._current_turn()) and (batches > PEEK_BATCHES or batches >= turn.batches):
+            size, turn.batches = watched.full_batch, batches
+            full = turn.length // size if size else 0
+            turn.in_full_batches = full * size if batches >= full else 0
 
     def _check_batch(self, watched: Watched, batches: int) -> None:
         """Raises on a repeat that shows only in the trainer's process, once a pass is more than a peek."""
@@ -310,7 +315,6 @@ class ReadChecks:
 
     def _check_end(self, watched: Watched, batches: int) -> None:
         """Raises if a pass has run out with one rank's share. A job's last epoch has no later chance."""
-        self._note_if_last(watched, batches)
         turn = self._current_turn()
         if not (turn and (batch_size := watched.batch_size.get().at(turn.generation))):
             return
