@@ -47,6 +47,15 @@ Behind a wrapper of another length our pass is whole. A resume scales Lightning'
 
 **Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next four.
 
+## What those fixes broke
+
+Found by a tester of the trainers' fixes. Case: `diff_lightning`.
+
+**A wrapper that merges pairs, and gives the loader's length,** passed for one that holds a batch, so each resume from mid-epoch repeated one. Now it holds none for as long as it has taken the same number for each of two or more batches. One that fetches ahead and passes over just as many each time is taken for it, and misses what it holds, as before the fixes. Test: `test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length`.
+The repeat remains at a pass's first batch, where a prefetcher has made the same calls, and after a merge of another size, such as a short last one. We keep the fix, since prefetchers are far commoner, and they missed samples.
+
+**A thread that hands over copies, behind another length than the loader's,** is refused a checkpoint in mid-epoch, also one after `max_steps` that is never resumed. That cost stays: a resume from it was wrong.
+
 ## The Hugging Face Trainer
 
 Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which is still open. Test: `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.

@@ -18,6 +18,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). An exchange hung a right program, and to go by no source missed a batch. |
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). To raise and to go on each broke such a program. |
 | `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. An error for those that merge refused a right one. |
+| `test_under_lightning_a_wrapper_that_merges_resumes_from_its_first_batch` | A regression of the fix for prefetchers, which [make the same calls until their second batch](bug-lightning-and-wrappers-that-read-ahead.md#what-those-fixes-broke). Mended for later batches. |
 | `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). An error refused right wrappers too. |
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
 | `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead` | A fix [made other subclasses repeat batches](bug-lightning-and-wrappers-that-read-ahead.md#the-hugging-face-trainer), and was undone. |

@@ -990,6 +990,17 @@ def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper(
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length(stop_and_resume, order):
+    for steps in (2, 5, 10):
+        assert stop_and_resume(steps, in_pairs) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_merges_resumes_from_its_first_batch(stop_and_resume, order):
+    assert stop_and_resume(1, in_pairs) == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch(stop_and_resume, order):
     def read(loader):
         return copies(it for it in loader if it["x"].tolist() != order[:8])

@@ -24,6 +24,7 @@ class Lead:
     def restart(self) -> None:
         self._taken = self._handed_over = self._in_use = self._calls = 0
         self._first_lead = 0
+        self._is_steady = True  # it has taken as many for each batch as for its first
         self._is_on_a_thread = self._has_ended = False
         # Those that have not been handed over. None once the wrapper is seen to hand over other objects.
         self._batches: deque[object] | None = deque()
@@ -57,11 +58,19 @@ class Lead:
         if not self._calls:
             self._first_lead = self._taken - count
         self._calls += 1
+        self._is_steady &= self._taken == self._calls * (self._first_lead + 1)
+        if self._merges():
+            self._in_use = self._taken
 
     def end(self, *, has_run_out: bool) -> None:
         """If the loader `has_run_out` too, the wrapper has passed over whatever it has not handed over."""
         self._in_use = self._handed_over = self._taken if has_run_out else self._handed_over
         self._has_ended = True
+
+    def _merges(self) -> bool:
+        """Though it gives the loader's length as its own."""
+        is_copy_of_several = self._batches is None and self._is_steady and self._calls > 1
+        return is_copy_of_several and self._is_one_for_one and not (self._is_on_a_thread or self.is_early)
 
     def _find(self, batches: list[object]) -> int | None:
         while self._batches:
