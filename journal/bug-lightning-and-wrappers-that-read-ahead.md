@@ -56,6 +56,9 @@ The repeat remains at a pass's first batch, where a prefetcher has made the same
 
 **A thread that hands over copies, behind another length than the loader's,** is refused a checkpoint in mid-epoch, also one after `max_steps` that is never resumed. That cost stays: a resume from it was wrong.
 
+**A wrapper that ends each epoch early,** under a module that steps by hand and leaves gradients at an epoch's end, resumed with the whole rest of that epoch in place of most of the next. Case: `cut_wrapper_by_hand`. Now the batches that lead a pass end at the wrapper's length, if they begin within it. Behind one that merges, a step in the epoch's second half lies beyond. Test: `test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early`.
+A checkpoint does not say which kind of wrapper it had. So a resume with another batch size may read on past the early end, with no sample repeated or missed.
+
 ## The Hugging Face Trainer
 
 Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which is still open. Test: `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.

@@ -990,6 +990,23 @@ def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper(
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early(
+    open_dataset, lightning_parts, tmp_path
+):
+    from lightning_modules import Manual
+    from reshuffle.lightning import DataModule
+
+    def fit(epochs, **options):
+        trainer, module = lightning_parts[0](max_epochs=epochs), Manual()
+        data = wrapped(DataModule(DataLoader(open_dataset(), 8)), lambda it: islice(it, 7), lambda _: 7)
+        trainer.fit(module, data, **options)
+        return trainer, module
+
+    fit(1)[0].save_checkpoint(tmp_path / "last.ckpt")
+    assert fit(2, ckpt_path=tmp_path / "last.ckpt")[1].steps.equal(fit(2)[1].steps)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length(stop_and_resume, order):
     for steps in (2, 5, 10):
         assert stop_and_resume(steps, in_pairs) == order

@@ -408,7 +408,14 @@ class _TrainerLoader(EpochLoader):
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
-        return int(most) if most < len(self) and not self._is_regrouped() else None
+        is_cut = most < len(self) and (not self._is_regrouped() or self._leads_from_before_the_cut())
+        return int(most) if is_cut else None
+
+    def _leads_from_before_the_cut(self) -> bool:
+        """Whether waiting batches lie within a wrapper's length. One that merges them had got further."""
+        if self._start.epoch >= self._loop_epoch or not self._start.is_mid_epoch:
+            return False
+        return bool(len(self) - len(self._loader) * self._machines < self.trainer.num_training_batches)
 
     def _lengths(self) -> list[int | None]:
         """Of the Trainer's loaders, one of which is this one or its wrapper."""
@@ -513,7 +520,7 @@ class _TrainerLoader(EpochLoader):
         # may have had other machines, and has those that reached no step. So set it to where the rest fits.
         progress, done = loop.epoch_loop.batch_progress, (self._most_batches() or len(self)) - rest
         counted = progress.state_dict()["current"]["processed"]
-        if loop.epoch_loop.restarting and self._is_regrouped():
+        if loop.epoch_loop.restarting and self._is_regrouped() and not self._most_batches():
             length = min(it or 0 for it in self._lengths())
             if counted < done or not self.counts_the_same_batches:  # it may merge, and not only stop early
                 done = done * length // len(self)
