@@ -47,9 +47,25 @@ Behind a wrapper of another length our pass is whole. A resume scales Lightning'
 
 **Tests.** `test_lightning_goes_on_to_the_next_epoch_behind_a_wrapper_with_no_sampler` and the next four.
 
+## What those fixes broke
+
+Found by a tester of the trainers' fixes. Case: `diff_lightning`.
+
+**A wrapper that merges pairs, and gives the loader's length,** passed for one that holds a batch, so each resume from mid-epoch repeated one. Now it holds none for as long as it has taken the same number for each of two or more batches. One that fetches ahead and passes over just as many each time is taken for it, and misses what it holds, as before the fixes. Test: `test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length`.
+The repeat remains at a pass's first batch, where a prefetcher has made the same calls, and after a merge of another size, such as a short last one. We keep the fix, since prefetchers are far commoner, and they missed samples.
+
+**A thread that hands over copies, behind another length than the loader's,** is refused a checkpoint in mid-epoch, also one after `max_steps` that is never resumed. That cost stays: a resume from it was wrong.
+
+**A wrapper that ends each epoch early,** under a module that steps by hand and leaves gradients at an epoch's end, resumed with the whole rest of that epoch in place of most of the next. Case: `cut_wrapper_by_hand`. Now the batches that lead a pass end at the wrapper's length, if they begin within it. Behind one that merges, a step in the epoch's second half lies beyond. Test: `test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early`.
+A checkpoint does not say which kind of wrapper it had. So a resume with another batch size may read on past the early end, with no sample repeated or missed.
+
 ## The Hugging Face Trainer
 
-Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead had the second bug. Now `get_batch_samples` tells a `Lead` of such a loader's batches. Test: `test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead`.
+Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which is still open. Test: `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.
+
+We had `get_batch_samples` tell a `Lead` of such a loader's batches, which passed that test. A tester of the trainers' fixes then found two subclasses that had been right, and now repeated batches: one merged pairs and kept the inherited `__len__`, and one copied its batches and passed over the first. Up to their first batch they make the same calls as one that fetches ahead. None of the three is commoner, so the fix was undone. Case: `diff_hf`.
+
+That case also shows, with or without the fix, that a resume reads on past the end of a subclass which ends each epoch early. No fix for that has been tried.
 
 ## Still open
 

@@ -990,6 +990,34 @@ def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper(
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early(
+    open_dataset, lightning_parts, tmp_path
+):
+    from lightning_modules import Manual
+    from reshuffle.lightning import DataModule
+
+    def fit(epochs, **options):
+        trainer, module = lightning_parts[0](max_epochs=epochs), Manual()
+        data = wrapped(DataModule(DataLoader(open_dataset(), 8)), lambda it: islice(it, 7), lambda _: 7)
+        trainer.fit(module, data, **options)
+        return trainer, module
+
+    fit(1)[0].save_checkpoint(tmp_path / "last.ckpt")
+    assert fit(2, ckpt_path=tmp_path / "last.ckpt")[1].steps.equal(fit(2)[1].steps)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length(stop_and_resume, order):
+    for steps in (2, 5, 10):
+        assert stop_and_resume(steps, in_pairs) == order
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_merges_resumes_from_its_first_batch(stop_and_resume, order):
+    assert stop_and_resume(1, in_pairs) == order
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch(stop_and_resume, order):
     def read(loader):
         return copies(it for it in loader if it["x"].tolist() != order[:8])
@@ -1033,11 +1061,7 @@ def test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter(lightning_p
     assert module.model.trained_on + resumed.model.trained_on == order
 
 
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("is_a_subclass", [False, True])
-def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(
-    open_dataset, order, tmp_path, is_a_subclass
-):
+def check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, *, is_a_subclass):
     from transformers import TrainingArguments
 
     from reshuffle.transformers import Trainer
@@ -1225,6 +1249,16 @@ def test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher(
     of_other_ranks = loader.state_dict()
     torch.ones(1, requires_grad=True).backward()
     assert loader.state_dict() == of_other_ranks
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainers_checkpoint_leaves_out_what_has_been_fetched_ahead(open_dataset, order, tmp_path):
+    check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, is_a_subclass=False)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead(open_dataset, order, tmp_path):
+    check_a_trainer_that_fetches_ahead(open_dataset, order, tmp_path, is_a_subclass=True)
 
 
 @pytest.mark.filterwarnings("ignore")
