@@ -70,6 +70,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 05f6506 | the rounds that change members or aim at masters: seeds 970013 and 970014 | 22 | 73 | 1,173 | none |
 | 05f6506 | large samples, seed 970015; `--upgrade-from` 9c50b6a, 970016 | 14 | 102 | 1,059 | none |
 | 05f6506 | `--launches`, seed 970017 | 3 | 25 | 62 | none |
+| c956467 | seeds 980001 to 980012: each transport, with and without etcd, 5 and 17 members, with no round left out | 48 | 272 | 3,560 | none |
+| c956467 | the rounds that change members or aim at masters: seeds 980015 and 980016 | 11 | 33 | 945 | none |
+| c956467 | `--launches`, seeds 980013 and 980014 | 4 | 24 | 80 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -129,6 +132,11 @@ The advice of `status` worked each time.
 **By hand at 05f6506,** for what the check leaves out: a node with no manifest that meets a corpus which is amiss. D35 and D158 were broken in five ways, each three times of three. The node exited with 2, so nothing would start it again.
 A sender that waited for a changed file did so once it was restarted, as did a second one with the same cache, and one that read its own copy at another path.
 A master with no record did so over a late mount while its workers called it, as did a standby under etcd whose corpus was at another path than the leader's.
+
+**By hand at c956467,** with most workers removed and no release since. Of 291 jobs whose nodes then restarted, lost their disks or stayed off at random, none answered wrongly, and 41 waited for an operator.
+Played again under 05f6506, 28 of those went on. In 23 of the 28 all of the few had been wiped, which is [the recorded cost](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back).
+One more wait was new, seven times of seven: the leader and one removed worker are wiped together, while the other removed one is off. `keep --force`, as `status` gave it, worked.
+With all voters there, and the leader and those that saved an `add` wiped, c956467 waited three times of three. 05f6506 and a51e9cd released the epoch again each time.
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
