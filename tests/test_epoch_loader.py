@@ -8,6 +8,7 @@ import json
 import os
 import pickle
 import runpy
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -1134,6 +1135,76 @@ def test_accelerate_loads_an_earlier_versions_state_of_each_try(open_dataset, or
         assert train(0) == order[:101]
     assert train(1) == order[101:]
     assert train(1) == []
+
+
+@pytest.fixture
+def open_other_job(up):
+    socket = up(1, "--seed", "977").socket("w0")
+    return lambda: Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+
+
+def prepare_what_fits(accelerator, openers, most):
+    """A loader for each opener, from a search for a batch size of at most that."""
+    from accelerate import find_executable_batch_size
+
+    from reshuffle.accelerate import prepare
+
+    @find_executable_batch_size(starting_batch_size=8)
+    def search(batch_size):
+        accelerator.free_memory()
+        loaders = [prepare(accelerator, DataLoader(it(), batch_size)) for it in openers]
+        if batch_size > most:
+            raise RuntimeError("CUDA out of memory.")
+        return loaders
+
+    return search()
+
+
+def test_accelerate_keeps_the_position_of_a_try_that_has_returned(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    def prepare_two():
+        accelerator = Accelerator(cpu=True)
+        (first,) = prepare_what_fits(accelerator, [open_dataset], 8)
+        prepare_what_fits(accelerator, [open_dataset], 7)
+        return accelerator, first
+
+    (saver, loader), (resumer, resumed) = prepare_two(), prepare_two()
+    trained = numbers_in(loader)
+    saver.save_state(tmp_path / "saved")
+    resumer.load_state(tmp_path / "saved")
+    assert trained + numbers_in(resumed) == order
+
+
+def test_accelerate_loads_an_earlier_versions_states_of_two_jobs(open_dataset, open_other_job, tmp_path):
+    from accelerate import Accelerator
+
+    saver, resumer, openers = Accelerator(cpu=True), Accelerator(cpu=True), [open_dataset, open_other_job]
+    with patch("reshuffle.accelerate._PreparedLoader.replace_failed_tries"):
+        numbers_in(prepare_what_fits(saver, openers, 6)[0])
+    saver.save_state(tmp_path / "saved")
+    loaders = prepare_what_fits(resumer, openers, 6)
+    resumer.load_state(tmp_path / "saved")
+    assert [it.next_epoch for it in loaders] == [1, 0]
+
+
+@pytest.mark.parametrize("is_tried", [False, True])
+def test_accelerate_frees_stock_loaders_beside_ours(open_dataset, is_tried):
+    from accelerate import Accelerator, find_executable_batch_size
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+
+    def prepare_both(batch_size=8):
+        stock = accelerator.prepare(DataLoader([0]))
+        prepare(accelerator, DataLoader(open_dataset(), batch_size))
+        return weakref.ref(stock)
+
+    stock = (find_executable_batch_size(prepare_both, 8) if is_tried else prepare_both)()
+    accelerator.free_memory()
+    gc.collect()
+    assert stock() is None
 
 
 def test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory(open_dataset, order, tmp_path):

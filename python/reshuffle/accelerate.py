@@ -108,18 +108,34 @@ def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) ->
 
 
 def _current_try() -> tuple[object, object]:
-    """The name of the function that `find_executable_batch_size` is trying, and the size, if any."""
-    frames = (it for it in callers() if it.f_globals.get("__name__") == "accelerate.utils.memory")
-    variables = next(map(variables_of, frames), {})
-    return getattr(variables.get("function"), "__qualname__", None), variables.get("batch_size")
+    """A token of the running call of `find_executable_batch_size`, and the size that it tries, if any."""
+    for frame in callers():
+        if frame.f_globals.get("__name__") == "accelerate.utils.memory":
+            # To keep the frame itself would keep the call's arguments.
+            call = frame.f_locals.setdefault("_reshuffle_call", object())
+            return call, variables_of(frame).get("batch_size")
+    return None, None
+
+
+class _MarkedList(list[Any]):
+    def __init__(self, items: list[Any]) -> None:
+        super().__init__(items)
+        self.mark = object()
+
+
+def _until_free_memory(accelerator: Accelerator) -> object:
+    """A token that `free_memory` changes. That makes a new list of stock loaders, which we must not keep."""
+    if not isinstance(accelerator._dataloaders, _MarkedList):
+        accelerator._dataloaders = _MarkedList(accelerator._dataloaders)
+    return accelerator._dataloaders.mark
 
 
 class _PreparedLoader(EpochLoader):
     def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
         self._accelerator = accelerator
-        self._tried_function, self._tried_size = _current_try()
-        self._stock_loaders = accelerator._dataloaders  # `free_memory` makes a new list
+        self._call, self._tried_size = _current_try()
+        self._memory = self._call and _until_free_memory(accelerator)
         # The loaders of failed tries, with the index that each had, in the order in which they were dropped.
         self._replaced: list[tuple[int, _PreparedLoader]] = []
 
@@ -127,17 +143,18 @@ class _PreparedLoader(EpochLoader):
         """`free_memory` keeps what is registered, and a checkpoint loads only into as many objects."""
         registered = self._accelerator._custom_objects
         for it in list(registered):
-            if isinstance(it, _PreparedLoader) and self._is_retry_of(it):
-                self._replaced += [*it._replaced, (index := registered.index(it), it)]
-                it._replaced = []
-                del registered[index]
+            if isinstance(it, _PreparedLoader):
+                self._replaced, it._replaced = it._replaced + self._replaced, []
+                if self._is_retry_of(it):
+                    self._replaced.append((index := registered.index(it), it))
+                    del registered[index]
         if self._replaced:
             self._accelerator.register_load_state_pre_hook(self._make_room)
 
     def _is_retry_of(self, other: "_PreparedLoader") -> bool:
-        is_freed = other._stock_loaders is not self._stock_loaders
-        is_same_function = other._tried_function == self._tried_function
-        return is_freed and is_same_function and other._tried_size != self._tried_size
+        """Within one call only a failure leads to another size. Another call's loader may be in use."""
+        is_same_search = other._call is self._call and other._job == self._job
+        return is_same_search and other._tried_size != self._tried_size and other._memory is not self._memory
 
     def _make_room(self, _models: object, folder: str) -> None:
         """A checkpoint of 0.1.0 has a state for each try."""
