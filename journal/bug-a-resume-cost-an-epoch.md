@@ -15,6 +15,7 @@ the value must start a `range` or a `while`, at once, under a name, by way of a 
 
 That rule once read a single line, so a formatter's break after `range(` hid the loop, and 8 of 40 samples were missed (`formatted_range_is_not_seen`, found by a tester of the clients).
 It now reads whole statements, at the cost of parsing the file. `test_a_loop_from_the_next_epoch_may_be_broken_over_lines` shows it.
+A statement that begins in mid-line is left as it is: a tester of that fix found that it overwrote the head of a `for` on the same line. The next test shows that.
 
 At first a loop that had read `next_epoch` on all ranks got such a pass too. But one that only logged it then ran an epoch too few, one that read it on one rank and sent it to the others ran one too many, and
 any other did its work for the end of an epoch twice. Now any other read is only a read, and the ranks have nothing to ask each other.

@@ -2148,6 +2148,13 @@ def test_a_loop_from_the_next_epoch_may_be_broken_over_lines(
     assert runpy.run_path(str(script), names)["read"] == (order[100:101] if starts_a_loop else order[100:])
 
 
+def test_a_loop_from_the_next_epoch_may_have_a_broken_body_on_its_line(open_dataset, order, tmp_path):
+    script = tmp_path / "loop.py"
+    script.write_text("for _ in range(loader.next_epoch, 1): read += numbers_in(\n    loader)\n")
+    names = {"loader": after_batches_that_took_no_step(open_dataset()), "numbers_in": numbers_in, "read": []}
+    assert runpy.run_path(str(script), names)["read"] == order[100:101]
+
+
 def test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left(open_dataset, order):
     loader = resumed_after(11, open_dataset)
     for _ in islice(loader, 3):

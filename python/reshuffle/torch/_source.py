@@ -85,7 +85,8 @@ def _unbroken(lines: list[str]) -> list[str]:
                 continue
             parts = (it for it in ast.iter_child_nodes(node) if isinstance(it, ast.expr))
             first, last = node.lineno, max((it.end_lineno or 0 for it in parts), default=0)
-            if first < last <= len(lines):
+            # A statement that follows another, or a block's head, on its line must not overwrite that.
+            if first < last <= len(lines) and not lines[first - 1][: node.col_offset].strip():
                 # A "#" in a string would be taken for a comment.
                 head = ast.unparse(node).partition("\n")[0].replace("#", "")
                 whole[first - 1 : last] = [f"{head}\n", *[""] * (last - first)]
