@@ -7,10 +7,11 @@ Found by a tester of the clients. Case: `lightning_cannot_test_on_the_training_l
 **Cause.** The loader has a `sampler`, through which Lightning names each epoch. An evaluation takes it for a DataLoader then.
 
 **Fix.** Only of the error, which now says why and what to do. It is still an `AttributeError` too, since training asks for that attribute with a default.
+A program may still set the attribute, as one did to evaluate after its last epoch; a tester of the fix found that refused. Any earlier, that moves the position, as below.
 
 **Cost.** None.
 
-**Test.** `test_lightning_says_why_it_does_not_evaluate_on_the_training_loader` in `test_epoch_loader.py`.
+**Test.** `test_lightning_says_why_it_does_not_evaluate_on_the_training_loader` and the next in `test_epoch_loader.py`.
 
 ## Still open
 

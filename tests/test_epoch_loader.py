@@ -1095,6 +1095,16 @@ def test_lightning_says_why_it_does_not_evaluate_on_the_training_loader(lightnin
     assert module.model.trained_on + resumed.model.trained_on == order
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_evaluates_on_a_training_loader_whose_batch_sampler_is_set(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data = make_trainer(), make_module(), make_data()
+    trainer.fit(module, data)
+    loader = data.train_dataloader()
+    loader.batch_sampler = None
+    assert trainer.validate(module, loader, verbose=False) is not None
+
+
 def train_with_retries(open_dataset, folder, last_epoch, fails_at=None):
     """What the last try has trained on. Batches of 8 run out of memory at an epoch, or before the load."""
     from accelerate import Accelerator, find_executable_batch_size

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass, fields
-from functools import partial
+from functools import cached_property, partial
 from itertools import repeat
 from types import SimpleNamespace
 from typing import Any, NoReturn
@@ -322,7 +322,7 @@ class _TrainerLoader(EpochLoader):
         # Lightning tells a loader's sampler of each epoch, and not the loader.
         self.sampler = SimpleNamespace(set_epoch=self._start_epoch)
 
-    @property
+    @cached_property  # which a program may set
     def batch_sampler(self) -> NoReturn:
         """Only an evaluation needs one. It would name epochs as training does, and move the position."""
         raise _OnlyForTraining(
