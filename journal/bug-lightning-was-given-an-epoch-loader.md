@@ -19,10 +19,11 @@ If the Trainer's count would end the epoch too soon, or the run an epoch short, 
 
 **Cause.** Lightning counts the epoch as done, and then loads no loader's state.
 
-**Fix.** It has saved that state, though, and still holds it. If that lies within the epoch before, and Lightning's total of batches is not that of whole epochs, `StateMismatch` names our data module.
+**Fix.** It has saved that state, though, and still holds it. If that is this job's and lies within the epoch before, and Lightning's total of batches is not that of whole epochs, `StateMismatch` names our data module.
 Neither sign is enough: an epoch whose last batches took no step leaves such a state, and another batch size such a total. The loader cannot go on with the rest, since the Trainer has begun the next epoch.
 A program that names the epoch by `set_epoch` is left alone, and so does without the rest. So is one with several loaders, with `limit_train_batches`, or whose hook has ended an epoch by -1.
+At first another job's state counted too, and a tester of the fix found a second stage on another corpus refused.
 
-**Cost.** Two more resumes raise, until they call `set_epoch`: one that lifts `limit_train_batches` after an epoch, and one with another batch size from `ModelCheckpoint` if the epoch's last batches took no step. Both leave samples of that epoch untrained on. We rely on one more private name of Lightning's.
+**Cost.** Two more resumes raise, until they call `set_epoch`: one that lifts `limit_train_batches` after an epoch, and one from `ModelCheckpoint` with another number of batches in an epoch, as by another batch size, if the epoch's last batches took no step. Neither had a stop, and both ran before this fix. Both leave samples of that epoch untrained on, and the error names them too. We rely on one more private name of Lightning's.
 
-**Tests.** `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` and the next.
+**Tests.** `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` and the next two.

@@ -2616,6 +2616,24 @@ def test_lightning_with_an_epoch_loader_resumes_at_the_next_epoch_if_that_is_mea
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_lightning_with_an_epoch_loader_may_go_on_with_another_job_after_a_stop(
+    lightning_parts, open_dataset, open_other_job, tmp_path
+):
+    make_trainer, make_module, _ = lightning_parts
+
+    class Stopping(make_module):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = self.global_step == 3
+
+    trainer, resumed, other = make_trainer(), make_module(), open_other_job()
+    trainer.fit(Stopping(), EpochLoader(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, EpochLoader(DataLoader(open_other_job(), 8)), ckpt_path=path)
+    other.set_epoch(1)
+    assert resumed.model.trained_on == [item["x"] for item in other]
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_lightnings_total_counts_a_batch_once_that_a_resume_reads_again(lightning_parts, tmp_path):
     make_trainer, make_module, make_data = lightning_parts
     saved = []

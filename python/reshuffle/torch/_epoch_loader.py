@@ -130,7 +130,7 @@ class EpochLoader:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         self._undo_peek_beyond()
         self._move_past_finished(current_consumer())
-        if not (self._is_led or self._has_met_lightning) and (resume := current_resume()):
+        if not (self._is_led or self._has_met_lightning) and (resume := current_resume(self._job)):
             self._meet(resume)
         epoch = self._next_epoch()
         yield from self._rest_of_epoch()

@@ -22,12 +22,13 @@ class Resume(NamedTuple):
     epoch_batches: float
     ends_by_epochs: bool
     has_skipped_a_rest: bool
-    """Whether it has counted the epoch before as done, though a stop cut that short."""
+    """Whether it has counted the epoch before as done, though not all of that was trained on."""
 
     def check_nothing_is_skipped(self) -> None:
         if self.has_skipped_a_rest:
             raise StateMismatch(
-                f"epoch {self.epoch - 1} was cut short, but Lightning resumes at the next, and would "
+                f"epoch {self.epoch - 1} was cut short by a stop or by limit_train_batches, or its last "
+                "batches took no step, but Lightning resumes at the next, and would "
                 "miss the rest. To fix it, take the DataLoader out of the EpochLoader, and "
                 f"{USE_OUR_DATA_MODULE}. To do without the rest, call loader.set_epoch({self.epoch}) first"
             )
@@ -43,7 +44,7 @@ class Resume(NamedTuple):
             )
 
 
-def current_resume() -> Resume | None:
+def current_resume(job: str) -> Resume | None:
     """None unless the training loop of a Trainer that has loaded a checkpoint is asking for a batch."""
     is_fetching = False
     for frame in callers():
@@ -56,16 +57,18 @@ def current_resume() -> Resume | None:
             batches = trainer.fit_loop.epoch_loop.batch_progress.current.ready
             ends_by_epochs = trainer.max_epochs != -1 and trainer.max_steps == -1
             epoch, epoch_batches = trainer.current_epoch, trainer.num_training_batches
-            return Resume(epoch, batches, epoch_batches, ends_by_epochs, _has_skipped_a_rest(trainer))
+            return Resume(epoch, batches, epoch_batches, ends_by_epochs, _has_skipped_a_rest(trainer, job))
     return None
 
 
-def _has_skipped_a_rest(trainer: Any) -> bool:
+def _has_skipped_a_rest(trainer: Any, job: str) -> bool:
     """Goes by the loader's state, which Lightning does not load once it counts the epoch as done."""
     states = getattr(trainer.fit_loop, "_combined_loader_states_to_load", [])
     if not (len(states) == 1 and isinstance(states[0], dict) and set(states[0]) == set(asdict(Position(0)))):
         return False
     saved, loop_epoch = Position(**states[0]).split_loop_epoch()
+    if saved.dataset_state.get("job", job) != job:
+        return False  # a stage on another corpus has no use for that rest
     if loop_epoch or not saved.is_mid_epoch or saved.epoch != trainer.current_epoch - 1:
         return False
     # A whole epoch leaves such a state too, if its last batches took no step. And a hook may end one by -1.
