@@ -7,15 +7,31 @@ that epoch's 48 samples. Its validation had 6 of 12. Nothing raised. Under `resh
 
 **Cause.** An epoch that has been released keeps its members, unless trainers name others. The datasets name the process group's workers, and for one device no framework makes a group.
 
-**Fix.** If the job's only member is this worker, nobody else can be reading, so they name it. An elastic `Dataset` does so when it is new or has a state, and only for the epoch that is released.
+**Fix.** If the job's only member is this worker, they take it that nobody else is reading, and name it. An elastic `Dataset` does so when it is new or has a state, and only for the epoch that is released.
 Any other epoch gets the job's members unasked, and a request with names would wait for ever if they changed meanwhile. A `ValidationDataset` does so when it is first opened.
 
-**Cost.** With no process group, up to two more calls to the worker at those times. A `timeout` can then run out a second or so late.
+**Cost.** With no process group, up to two more calls to the worker at those times. A `timeout` can then run out a second or so late. It also caused [four regressions](#what-the-fix-broke).
 
 **Tests.** `test_a_survivor_with_no_process_group_gets_all_of_an_epoch_that_had_begun`, `test_a_survivor_with_no_process_group_gets_all_of_a_rest_that_others_had_resumed`,
 `test_a_survivor_with_no_process_group_validates_on_the_whole_split`. `test_a_trainer_with_no_process_group_restarts_in_its_own_slice` holds what must not change.
 
 **Cases.** `lone_survivor_misses_the_rest`, under Lightning, the Trainer and Accelerate.
+
+## What the fix broke
+
+Found by a tester of the fix. A removed worker may read on until the others move on, and so may the last member's own trainers. Each case has two machines and no process group,
+and removes one in mid-epoch. All were right before the fix, and are open. None misses a sample.
+
+| case | what happens |
+|---|---|
+| `drain_val` | The first validation after the removal counts 6 of 12 samples twice, and nothing raises. The dataset need not be elastic. |
+| `drain_start` | The member's elastic trainer restarts with no state, and repeats 16 samples in silence. The removed one gets `SliceExpired`. |
+| `one_local_restarts` | One of the member's two `local=` ranks restarts, and waits for ever for the other to ask too. |
+| `second_dataset` | A second elastic `Dataset` in the process expires the first's slice. |
+
+The dataset sees the same job and makes the same request as a survivor's, which needs the whole: it cannot see whether another trainer lives. To name the worker only with a state would
+mend the last three as they stand, but a survivor with no checkpoint would again miss half of its epoch in silence. That was not tried, nor was asking the workers who still reads.
+We keep the fix, since the old bug missed samples after an ordinary loss of a machine, and these need a removal beside running trainers.
 
 ## Still open
 

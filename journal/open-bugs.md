@@ -28,6 +28,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_a_survivor_with_no_process_group_may_resume_before_the_membership_changes` | It [looks like one of several trainers with no process group](bug-a-lone-survivor-kept-its-old-slice.md#still-open), which needs its old slice. |
+| `test_a_lone_member_validates_on_its_part_while_a_removed_one_reads_on`, `test_a_lone_members_trainer_restarts_in_its_own_slice_while_a_removed_one_reads_on`, `test_one_of_a_lone_members_ranks_may_restart_by_itself`, `test_a_lone_members_second_dataset_leaves_the_first_its_slice` | Regressions: a job's only member [is taken for its only reader](bug-a-lone-survivor-kept-its-old-slice.md#what-the-fix-broke). The bug that this fixed was worse. |
 | `test_an_epoch_is_over_if_several_ranks_drop_its_last_gradients` | To go by each rank's own gradients [made their states differ](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_several_ranks_get_a_state_after_a_threads_pass_of_which_a_batch_was_passed_over` | What shows the pass's end [depends on each thread's timing](bug-a-threads-pass-was-refused.md#still-open). |
 | `test_a_state_is_given_after_a_threads_pass_of_copies_in_futures` | The counts are [those of a loop whose thread still holds a batch](bug-a-threads-pass-was-refused.md#still-open), and nothing else shows. |

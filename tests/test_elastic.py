@@ -6,7 +6,7 @@ import json
 import shutil
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 import torch.distributed as dist
@@ -297,6 +297,43 @@ def test_a_trainer_with_no_process_group_restarts_in_its_own_slice(up, left, ela
     dataset = Dataset(cluster.socket("w0"), tail="uneven", elastic=elastic, timeout=PATIENCE_S)
     dataset.set_epoch(0)
     assert [key for key, _ in dataset] == keys
+
+
+def elastic_in_epoch_0(cluster, name, timeout=PATIENCE_S, **options):
+    dataset = Dataset(cluster.socket(name), tail="pad", elastic=True, timeout=timeout, **options)
+    dataset.set_epoch(0)
+    return dataset
+
+
+def test_a_lone_members_trainer_restarts_in_its_own_slice_while_a_removed_one_reads_on(up, corpus):
+    cluster = up(2)
+    datasets = in_parallel(lambda name: elastic_in_epoch_0(cluster, name), ["w0", "w1"])
+    trained = [key for key, _ in datasets[1]]
+    leave_only(cluster, "w0")
+    datasets[0] = elastic_in_epoch_0(cluster, "w0")
+    assert_once_but_for_the_tail(trained + [key for key, _ in datasets[0]], datasets, corpus)
+
+
+def test_one_of_a_lone_members_ranks_may_restart_by_itself(up):
+    cluster = up(2)
+    places = list(itertools.product(["w0", "w1"], [(0, 2), (1, 2)]))
+    datasets = in_parallel(lambda it: elastic_in_epoch_0(cluster, it[0], local=it[1]), places)
+    keys, again = [key for key, _ in datasets[0]], []
+    leave_only(cluster, "w0")
+    with suppress(reshuffle.Timeout):
+        again = [key for key, _ in elastic_in_epoch_0(cluster, "w0", timeout=5, local=(0, 2))]
+    assert again == keys
+
+
+def test_a_lone_members_second_dataset_leaves_the_first_its_slice(up):
+    cluster = up(2)
+    first, _ = in_parallel(lambda name: elastic_in_epoch_0(cluster, name, discard=False), ["w0", "w1"])
+    leave_only(cluster, "w0")
+    elastic_in_epoch_0(cluster, "w0", discard=False)
+    read = []
+    with suppress(reshuffle.SliceExpired):
+        read = list(first)
+    assert len(read) == len(first)
 
 
 def test_a_state_may_be_loaded_after_set_epoch(up):

@@ -279,6 +279,15 @@ def test_a_survivor_with_no_process_group_validates_on_the_whole_split(up, corpu
     assert sorted(keys_in(loader)) == sorted(split)
 
 
+def test_a_lone_member_validates_on_its_part_while_a_removed_one_reads_on(up, corpus, tmp_path):
+    split = write_split(tmp_path / "corpus", 12)
+    cluster = up(2, "--validation", "val")
+    cluster.epoch(0)
+    leave_only(cluster, "w0")
+    datasets = [ValidationDataset(cluster.socket(name), timeout=PATIENCE_S) for name in ("w0", "w1")]
+    assert sorted(key for it in datasets for key in keys_in(DataLoader(it, 4))) == sorted(split)
+
+
 def validate_before_the_other_machine_is_removed(_rank, socket):
     class RemoveOnceWaiting(logging.Handler):
         def emit(self, _record):
