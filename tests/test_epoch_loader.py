@@ -8,6 +8,7 @@ import json
 import os
 import pickle
 import runpy
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -1118,6 +1119,16 @@ def test_lightning_says_why_it_does_not_evaluate_on_the_training_loader(lightnin
     assert module.model.trained_on + resumed.model.trained_on == order
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_evaluates_on_a_training_loader_whose_batch_sampler_is_set(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data = make_trainer(), make_module(), make_data()
+    trainer.fit(module, data)
+    loader = data.train_dataloader()
+    loader.batch_sampler = None
+    assert trainer.validate(module, loader, verbose=False) is not None
+
+
 def train_with_retries(open_dataset, folder, last_epoch, fails_at=None):
     """What the last try has trained on. Batches of 8 run out of memory at an epoch, or before the load."""
     from accelerate import Accelerator, find_executable_batch_size
@@ -1158,6 +1169,76 @@ def test_accelerate_loads_an_earlier_versions_state_of_each_try(open_dataset, or
         assert train(0) == order[:101]
     assert train(1) == order[101:]
     assert train(1) == []
+
+
+@pytest.fixture
+def open_other_job(up):
+    socket = up(1, "--seed", "977").socket("w0")
+    return lambda: Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem)})
+
+
+def prepare_what_fits(accelerator, openers, most):
+    """A loader for each opener, from a search for a batch size of at most that."""
+    from accelerate import find_executable_batch_size
+
+    from reshuffle.accelerate import prepare
+
+    @find_executable_batch_size(starting_batch_size=8)
+    def search(batch_size):
+        accelerator.free_memory()
+        loaders = [prepare(accelerator, DataLoader(it(), batch_size)) for it in openers]
+        if batch_size > most:
+            raise RuntimeError("CUDA out of memory.")
+        return loaders
+
+    return search()
+
+
+def test_accelerate_keeps_the_position_of_a_try_that_has_returned(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    def prepare_two():
+        accelerator = Accelerator(cpu=True)
+        (first,) = prepare_what_fits(accelerator, [open_dataset], 8)
+        prepare_what_fits(accelerator, [open_dataset], 7)
+        return accelerator, first
+
+    (saver, loader), (resumer, resumed) = prepare_two(), prepare_two()
+    trained = numbers_in(loader)
+    saver.save_state(tmp_path / "saved")
+    resumer.load_state(tmp_path / "saved")
+    assert trained + numbers_in(resumed) == order
+
+
+def test_accelerate_loads_an_earlier_versions_states_of_two_jobs(open_dataset, open_other_job, tmp_path):
+    from accelerate import Accelerator
+
+    saver, resumer, openers = Accelerator(cpu=True), Accelerator(cpu=True), [open_dataset, open_other_job]
+    with patch("reshuffle.accelerate._PreparedLoader.replace_failed_tries"):
+        numbers_in(prepare_what_fits(saver, openers, 6)[0])
+    saver.save_state(tmp_path / "saved")
+    loaders = prepare_what_fits(resumer, openers, 6)
+    resumer.load_state(tmp_path / "saved")
+    assert [it.next_epoch for it in loaders] == [1, 0]
+
+
+@pytest.mark.parametrize("is_tried", [False, True])
+def test_accelerate_frees_stock_loaders_beside_ours(open_dataset, is_tried):
+    from accelerate import Accelerator, find_executable_batch_size
+
+    from reshuffle.accelerate import prepare
+
+    accelerator = Accelerator(cpu=True)
+
+    def prepare_both(batch_size=8):
+        stock = accelerator.prepare(DataLoader([0]))
+        prepare(accelerator, DataLoader(open_dataset(), batch_size))
+        return weakref.ref(stock)
+
+    stock = (find_executable_batch_size(prepare_both, 8) if is_tried else prepare_both)()
+    accelerator.free_memory()
+    gc.collect()
+    assert stock() is None
 
 
 def test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory(open_dataset, order, tmp_path):
@@ -2111,6 +2192,13 @@ def test_a_loop_from_the_next_epoch_may_be_broken_over_lines(
     assert runpy.run_path(str(script), names)["read"] == (order[100:101] if starts_a_loop else order[100:])
 
 
+def test_a_loop_from_the_next_epoch_may_have_a_broken_body_on_its_line(open_dataset, order, tmp_path):
+    script = tmp_path / "loop.py"
+    script.write_text("for _ in range(loader.next_epoch, 1): read += numbers_in(\n    loader)\n")
+    names = {"loader": after_batches_that_took_no_step(open_dataset()), "numbers_in": numbers_in, "read": []}
+    assert runpy.run_path(str(script), names)["read"] == order[100:101]
+
+
 def test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left(open_dataset, order):
     loader = resumed_after(11, open_dataset)
     for _ in islice(loader, 3):
@@ -2559,6 +2647,24 @@ def test_lightning_with_an_epoch_loader_resumes_at_the_next_epoch_if_that_is_mea
         loader.set_epoch(1)
     make_trainer().fit(resumed, loader, ckpt_path=path)
     assert resumed.model.trained_on == order[101:]
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lightning_with_an_epoch_loader_may_go_on_with_another_job_after_a_stop(
+    lightning_parts, open_dataset, open_other_job, tmp_path
+):
+    make_trainer, make_module, _ = lightning_parts
+
+    class Stopping(make_module):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = self.global_step == 3
+
+    trainer, resumed, other = make_trainer(), make_module(), open_other_job()
+    trainer.fit(Stopping(), EpochLoader(DataLoader(open_dataset(), 8)))
+    trainer.save_checkpoint(path := tmp_path / "last.ckpt")
+    make_trainer().fit(resumed, EpochLoader(DataLoader(open_other_job(), 8)), ckpt_path=path)
+    other.set_epoch(1)
+    assert resumed.model.trained_on == [item["x"] for item in other]
 
 
 @pytest.mark.filterwarnings("ignore")
