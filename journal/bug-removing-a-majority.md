@@ -156,6 +156,7 @@ The copy was asked for only while under half of the voters were heard, and any p
 Now, wherever under half are kept, only workers that remember count, towards either test. One that has run throughout does. After a confirmed removal, so does one of the few whose copy has that removal, but no removed
 machine that has restarted: nobody had to tell it of later changes. Until the removal is confirmed, any copy with the last release does, so a power cut in the middle of one takes no flag. And all voters together go on whatever they have lost, as they did before the removal: without that, seeds 412, 8093000202, 8093000332 and 8093000488 were stuck.
 While a voter is away, the wait for `keep --force` now also comes if the only ones of the few to keep their disks had missed the removal, or if the few are wiped and the removed have restarted.
+A tester found one more such wait: a removed worker is wiped along with the leader, before a standby has seen the removal confirmed, while the other is off (`a_replaced_leaders_machine_stops_the_few`).
 
 **Still open.** In five cases every master and every worker in reach holds just what it would in an ordinary recovery, so no rule can refuse the one and allow the other.
 
@@ -167,9 +168,9 @@ While a voter is away, the wait for `keep --force` now also comes if the only on
 | All voters are there, and those that saved the `add` are wiped. | A power cut in a job that has only shrunk, in which those lose their disks. |
 | Half of the voters or more were kept, and all of those are wiped. | All workers lose their disks. This is [everything going back together](open-bugs.md#masters-security-and-launches). |
 
-Each also takes the loss of the new leader's record, with all those added back down. To have the `add` wait for all of the few would close the second, but then it would take `--force` just when one of them has died.
+Each also takes the loss of the new leader's record, with all those added back down or wiped. A rule that waited in the fourth was tried, and left a few in a thousand of the simulation's seeds with a busy operator stuck, with every voter there. To have the `add` wait for all of the few would close the second, but then it would take `--force` just when one of them has died.
 
 **Tests.** `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` in `tests/test_two_masters.py`; `the_few_go_on_only_by_force_if_all_of_them_have_lost_the_last_release` and the one after it in `quorums.rs`.
 `no_empty_disk_removed_machine_or_disk_from_before_the_removal_vouches_for_the_few` has the later three, and the three after it the recoveries that must take no flag.
 `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` had restarted its one worker with no copy, which is this bug; it now brings what it saved.
-`test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` is expected to fail.
+`test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` and `test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped` are expected to fail.

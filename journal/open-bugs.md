@@ -57,7 +57,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |
-| `test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` | The former leader [sees just what it would after a power cut](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back) in a job that has only shrunk, which must go on by itself. |
+| `test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader`, `test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped` | The former leader [sees just what it would after a power cut](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back) in a job that has only shrunk, which must go on by itself. |
 | `test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut` | Restarted workers need every master's answer, and it [gives none until it has a manifest](bug-a-master-with-no-manifest-exited-on-a-changed-file.md). No fix has been tried. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
 | `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). No fix is possible. |

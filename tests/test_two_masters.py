@@ -593,6 +593,31 @@ def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_
     assert part is None or list(part.members) == cluster.workers
 
 
+def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped(up):
+    """The former leader sees a power cut in a job that has only shrunk, which has taken two disks."""
+    cluster, grown = up(3), ["w0", "w2"]
+    standby = describe_second_master(cluster)
+    cluster.restart("m1")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    cluster.epoch(0)
+    cluster.command("members", "remove", "w1", "w2")
+    cluster.kill("m0")
+    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
+    cluster.restart("m0")
+    cluster.kill("w1")
+    add = [cluster.program, "members", standby, "add", "w2"]
+    wait_until(lambda: subprocess.call(add) == 0, "one is added back")
+    cluster.epoch(1, grown)
+    for name in ("m1", *grown):
+        cluster.kill(name)
+    for name in ("m1", *grown):
+        shutil.rmtree(flag(cluster, name, "--dir"))
+    for name in ("m1", *cluster.workers):
+        cluster.restart(name)
+    [part] = slices_within(cluster, 1, ["w0"], 30)
+    assert part is None or list(part.members) == grown
+
+
 def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
     earlier = stopped_after_four_epochs(up(3))
     cluster = up(3)
