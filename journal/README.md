@@ -143,6 +143,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed loop's last step never came](bug-a-last-step-never-came.md)
 - [A resume ran a finished epoch's number again](bug-a-finished-epoch-ran-again.md)
 - [A state was refused after a thread's whole pass](bug-a-threads-pass-was-refused.md)
+- [Batches whose gradients waited were counted after a thread's pass](bug-gradients-waited-behind-a-thread.md)
 - [A thread that fetched ahead crashed at a pass's end](bug-a-thread-read-freed-gradients.md)
 - [Ranks without the program's source got other passes](bug-ranks-without-the-source.md)
 - [Peeks and training were taken for each other in a short rest](bug-peeks-and-short-rests.md)

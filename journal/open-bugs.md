@@ -32,6 +32,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_several_ranks_get_a_state_after_a_threads_pass_of_which_a_batch_was_passed_over` | What shows the pass's end [depends on each thread's timing](bug-a-threads-pass-was-refused.md#still-open). |
 | `test_a_state_is_given_after_a_threads_pass_of_copies_in_futures` | The counts are [those of a loop whose thread still holds a batch](bug-a-threads-pass-was-refused.md#still-open), and nothing else shows. |
 | `test_a_state_leaves_out_the_last_batches_of_a_thread_that_a_second_wrapper_holds`, `test_a_state_leaves_out_a_threads_last_batch_until_the_loop_has_trained_on_it` | An empty queue [looks like a pass that the loop has finished](bug-a-threads-pass-was-refused.md#still-open). |
+| `test_a_state_has_all_that_was_stepped_on_after_the_pass_of_a_thread_that_fell_behind` | Its lead is guessed, and [the counts may only lower the guess](bug-gradients-waited-behind-a-thread.md#still-open). |
 | `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
 | `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). No fix is possible. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |

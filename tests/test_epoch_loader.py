@@ -1864,6 +1864,35 @@ def test_an_epoch_is_over_if_its_last_gradients_are_dropped_behind_a_thread(open
     assert loader.state_dict()["is_over"]
 
 
+def accumulate_behind_a_thread(loader, loop, bursts, passes=1):
+    """Steps at every fifth batch. Before each batch the thread fetches a burst, as its timing might have it."""
+    batches, held = iter(loader), []
+    with ThreadPoolExecutor(1) as thread:
+        for number, burst in enumerate(bursts, 1):
+            held += thread.submit(list, islice(batches, burst)).result()
+            batch = held.pop(0)
+            for _ in range(passes):
+                loop.backward(batch)
+            if number % 5 == 0:
+                loop.step()
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+def test_a_state_leaves_out_the_batches_whose_gradients_wait_after_a_threads_pass(open_dataset, passes):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        accumulate_behind_a_thread(loader, loop, [2] * 13, passes)
+        assert samples_before(loader) == 101 * epoch + 80
+    loop.optimizer.zero_grad()
+    assert samples_before(loader) == 101 * EPOCHS
+
+
+def test_a_state_has_all_that_was_stepped_on_after_the_pass_of_a_thread_that_fell_behind(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    accumulate_behind_a_thread(loader, loop, [4, 1, 0, 0, *[1] * 9])
+    assert samples_before(loader) == 80
+
+
 def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(open_dataset):
     loader, loop, samples = EpochLoader(DataLoader(open_dataset(), 8)), Loop(), None
     for number, batch in enumerate(fetch_on_a_thread(loader, 2)):

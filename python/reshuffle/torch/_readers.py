@@ -320,7 +320,7 @@ class Readers:
             trainer = self._trainer
             if trainer and (self._has_dropped_its_last(trainer) or self._has_had_all_of_a_threads(trainer)):
                 trainer.trained = trainer.taken
-            return trainer.over.position_after(trainer.trained).at_step() if trainer else None
+            return trainer.over.position_after(self._stepped_on(trainer)).at_step() if trainer else None
         reader = self._guess_trainer()
         if reader is None or self._awaits_work(reader):
             return None
@@ -474,6 +474,16 @@ class Readers:
         is_latest = reader is self._trainer and self._is_latest(reader)
         has_stepped = self._work.passes == self._work.passes_at_step
         return reader.has_run_out and is_latest and has_stepped and reader.handover.is_complete()
+
+    def _stepped_on(self, reader: Reader) -> int:
+        """A thread's lead is unknown at a step. After its pass, the backward passes since then show it."""
+        pace, waiting = reader.pace, self._work.passes - self._work.passes_at_step
+        if not (reader.has_run_out and self._is_latest(reader) and self._is_beside_the_loop(reader)):
+            return reader.trained
+        if not (waiting and pace.passes) or pace.passes % max(pace.taken, 1) or last_gradients() == []:
+            return reader.trained
+        batches = waiting * pace.taken // pace.passes
+        return min(reader.trained, reader.without_last(reader.taken, batches))
 
     def _guess_trainer(self) -> Reader | None:
         latest = (it for it in self._readers if it.over is self._readers[0].over)
