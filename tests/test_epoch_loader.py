@@ -362,6 +362,20 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
 
 
+def test_a_loader_may_be_pickled_on_a_thread_once_its_last_gradients_are_dropped(up):
+    loader = EpochLoader(DataLoader(Dataset(up(1).socket("w0"), tail="pad"), 8))
+    weight = torch.zeros(1, requires_grad=True)
+    optimizer = torch.optim.SGD([weight])
+    for number, _ in enumerate(loader, 1):
+        weight.sum().backward()
+        if number % 5 == 0:
+            optimizer.step()
+    optimizer.zero_grad()
+    with ThreadPoolExecutor(1) as thread:
+        pickled = thread.submit(pickle.dumps, loader).result()
+    assert pickle.loads(pickled).state_dict()["is_over"]
+
+
 def test_a_pickled_loader_stays_in_a_finished_epoch_that_the_loop_has_named(up):
     dataset = Dataset(up(1).socket("w0"), tail="pad")
     loader = EpochLoader(DataLoader(dataset, 8))

@@ -336,7 +336,8 @@ def last_gradients() -> list[Any] | None:
     if not groups or has_other_ranks():
         return None
     # PyTorch crashes if a wrapper's thread reads a gradient that the loop's is freeing.
-    if threading.current_thread() is not step_watch().working_thread and not is_called_from("state_dict"):
+    is_beside_the_loop = threading.current_thread() is not step_watch().working_thread
+    if is_beside_the_loop and not (is_called_from("state_dict") or is_called_from("__getstate__")):
         return None
     gradients = (getattr(it, "grad", None) for group in groups for it in group["params"])
     return [it for it in gradients if it is not None]
