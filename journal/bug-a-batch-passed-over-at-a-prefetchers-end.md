@@ -29,4 +29,8 @@ Each pair makes the same calls, and needs opposite answers. The loader gives the
 The last makes ranks' states differ if only one of them takes that pass, as for a saliency map or a probe. Both answers to the third were tried: the other is the bug above, which is commoner.
 Only following each batch's data could part the pairs, and [that was tried and failed](bug-batches-fetched-ahead.md#still-open).
 
-A sweep of wrappers for this fix also found that two prefetchers in a row, each of which copies, are counted as holding one batch. They were before it too. The cause has not been traced.
+A sweep of wrappers for this fix also found that two prefetchers in a row, each of which copies, are counted as holding one batch. They were before it too.
+The outer one gets the inner one's copy and drops it between two fetches, so nothing shows which batch its own copy is of. That is put down to the latest, and the first batch seems passed over.
+To put it down to a batch that has just died was tried. That mended this case, but missed a batch at every step behind a filter that drops a pass's first batch and one such prefetcher, which leave the same arrays alive.
+
+That attempt also showed that a batch is missed if such a filter drops the second. The loader counts held batches back from the latest, and stops at the dead one. No other count has been tried.

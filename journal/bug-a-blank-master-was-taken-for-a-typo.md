@@ -26,3 +26,8 @@ Found by the check of promises. Case: `replaced_master_exits_before_its_mount`.
 **Cost.** A mistyped `--corpus` is named at once, but ends a master that is started by hand 12 s later. A blank one that a job's nodes call waits for that path, and says so.
 
 **Tests.** `test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_called` and the one after it.
+
+## Still open
+
+Found by the check of promises. A blank master takes a job over beside a changed file, and also with a damaged manifest, but exits with 2 if it has both.
+To name the file, indexing reads the manifest's samples and meets the damage. That error is not among those after which the master goes on.

@@ -22,3 +22,13 @@ it halves its rate once more, and looks again after 3 s. A sender that floods th
 **What it cost.** Where the loss really is incurable, the first trial is longer. At 50 Mbit/s that cost 3 s where ports drop a tenth, and 14 s where multicast reaches nobody. Later trials are as short as they were.
 
 **Tests.** `it_does_so_though_other_senders_hide_its_cuts_for_seconds` and `a_cut_is_as_deep_as_the_loss_though_few_requests_fall_in_the_last_interval` in `crates/node/src/sender/multicast/rate.rs`.
+
+## Still open
+
+A tester of the rate found both. They cost only time.
+
+**A short outage.** This is a cost of the fix. If the loss ends while the rate is held down, the cuts seem to have cured it, and the rate climbs back by 5% for every 500 frames.
+After 10 to 20 s with no multicast, at 50 Mbit/s and an MTU of 9000, the sender stayed at 3 to 25 Mbit/s for 55 s to over 80 s, in 5 of 5 runs. Before the fix it was back within 5 s.
+The hold is counted in such intervals too, so at 10 Mbit/s the first trial is about 75 s longer.
+
+**Loss that wavers.** It was the same before the fix. A cut is kept whenever the loss falls after it, whatever the reason. With 5% and 30% by turns of 2 s, a sender sank from 50 Mbit/s to its floor of 1 Mbit/s, and was back 35 to 50 s after the loss had ended.

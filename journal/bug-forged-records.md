@@ -34,6 +34,6 @@ A leader took any bare term that far ahead for a lie, and so never reached it.
 
 **Fix.** A leader too approaches the term that a member or voter has seen, by 65,536 a hello (`observe_term_seen_by`).
 
-**Cost.** Such a hello causes an election, as one that is a single term ahead always could.
+**Cost.** Such a hello causes an election, as one that is a single term ahead always could. A worker whose term a faulty proxy had set to 2^40 caused about 63 until it was evicted, where before it caused none. The job went on.
 
 **Tests.** `a_leader_catches_up_with_a_member_whose_term_is_far_ahead` in `forgeries.rs`, and the seed, `a_job_with_credentials_goes_on_after_many_cuts_and_forgeries`.

@@ -23,7 +23,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
 | `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
 | `test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher`, `test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch`, `test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher` | [Other loops make the same calls](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), and need another answer. |
-| `test_a_prefetcher_that_copies_may_read_from_another` | The loader [counts one batch as held where two are](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). No fix has been tried. |
+| `test_a_prefetcher_that_copies_may_read_from_another` | It [looks like one prefetcher behind a filter](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), which a fix made miss a batch. |
+| `test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch` | The count of held batches [stops at one that is gone](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
@@ -59,6 +60,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut` | Restarted workers need every master's answer, and it [gives none until it has a manifest](bug-a-master-with-no-manifest-exited-on-a-changed-file.md). No fix has been tried. |
 | `nodes_leave_a_first_master_that_has_guessed_for_a_later_one_that_awaits_them` | The other [cannot be told from an earlier job's standby](bug-a-standby-began-another-job.md), which a new job's workers must not join. |
 | `test_a_blank_master_takes_the_scheme_from_half_of_the_workers` | [One leftover folder of two would choose a new job's shuffle](bug-a-manifest-of-another-day.md). No fix is possible. |
+| `test_a_blank_master_with_a_damaged_manifest_takes_over_beside_a_changed_file` | [The damage is reported in place of the change](bug-a-blank-master-was-taken-for-a-typo.md#still-open). No fix has been tried. |
+| `test_a_joiner_that_is_the_only_member_redoes_no_epoch_unless_it_names_the_membership` | A joiner's plain request for the current epoch waits for a redo, and only the earlier members hold that back. With none left, the other answer is to wait until the timeout, so it has not been changed. |
 | `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` | Workers that call only the standby [may be processes that were replaced](bug-a-leader-out-of-reach-kept-its-lease.md). A fix was undone for that. |
 | `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` | It [looks like the next run in an emptied etcd](bug-a-snapshot-from-before-the-job.md), which a standby that was left over must not overwrite. A fix was undone for that. |
 | `a_control_message_shows_any_flipped_bit` | They have [no checksum of their own](bug-a-flipped-bit-stalled-a-job.md). |
@@ -84,6 +87,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset` | A relay that had no sender [wins its rate back slowly](bug-long-waits-in-the-simulation.md#a-relay-that-had-lost-its-sender), while urgent fetches queue there. No fix has been tried. |
 | `a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen` | The worker [finds out only after 10 s](bug-long-waits-in-the-simulation.md#a-reset-that-only-the-relay-saw). No fix has been tried. |
+| `loss_that_wavers_at_any_rate_does_not_sink_the_rate` | [Each fall of the loss passes for a cut's effect](bug-congestion-was-put-up-with.md#still-open). No fix has been tried. |
+| `the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down` | A loss that ends [while the rate is held down](bug-congestion-was-put-up-with.md#still-open) passes for cured. No fix has been tried. |
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
 | `test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back` | [A changed copy and another corpus look the same](bug-the-manifest-of-a-refused-attempt.md), and another corpus must be refused. No fix is possible. |

@@ -382,6 +382,19 @@ def test_a_joiner_is_told_that_the_current_epoch_is_not_its_own(up, corpus):
     assert_whole(cluster.epoch(1), corpus)
 
 
+def test_a_joiner_that_is_the_only_member_redoes_no_epoch_unless_it_names_the_membership(up):
+    cluster = up(2)
+    cluster.command("members", "remove", "w1")
+    cluster.epoch(0, ["w0"])
+    cluster.command("members", "add", "w1")
+    cluster.command("members", "remove", "w0")
+    joiner = cluster.connect("w1")
+    wait_until(lambda: (job := joiner.job()) and job.members == ["w1"], "w1 is the only member")
+    with contextlib.suppress(reshuffle.Timeout):
+        joiner.epoch(0, PATIENCE_S)
+    assert not joiner.job().has_slice
+
+
 def test_eviction_frees_waiting_trainers_and_tells_them_the_membership(up, corpus):
     cluster = up(3, "--evict-after", "4s")
     cluster.epoch(0)

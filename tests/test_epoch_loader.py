@@ -1215,20 +1215,28 @@ def test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch(open
     assert samples_before(loader) == 96
 
 
-def test_a_prefetcher_that_copies_may_read_from_another(open_dataset):
-    def prefetch(batches):
-        held = None
-        for batch in batches:
-            batch = {"x": batch["x"].clone()}
-            if held:
-                yield held
-            held = batch
-        yield held
+def prefetch_a_copy(batches):
+    held = None
+    for batch in batches:
+        batch = {"x": batch["x"].clone()}
+        if held:
+            yield held
+        held = batch
+    yield held
 
+
+def test_a_prefetcher_that_copies_may_read_from_another(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
-    for number, batch in enumerate(prefetch(prefetch(loader)), 1):
+    for number, batch in enumerate(prefetch_a_copy(prefetch_a_copy(loader)), 1):
         loop.train(batch)
         assert samples_before(loader) == min(8 * number, 101)
+
+
+def test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in islice(prefetch_a_copy(it for number, it in enumerate(loader) if number != 1), 5):
+        loop.train(batch)
+    assert samples_before(loader) == 48
 
 
 def test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher(open_dataset):
@@ -1879,7 +1887,7 @@ def test_an_epoch_is_over_if_its_last_gradients_are_dropped_behind_a_thread(open
 
 
 def accumulate_behind_a_thread(loader, loop, bursts, passes=1):
-    """Steps at every fifth batch. Before each batch the thread fetches a burst, as its timing might have it."""
+    """Steps at every fifth batch. Before each batch the thread fetches one of the `bursts`."""
     batches, held = iter(loader), []
     with ThreadPoolExecutor(1) as thread:
         for number, burst in enumerate(bursts, 1):

@@ -790,6 +790,18 @@ def test_a_blank_master_takes_over_while_the_corpus_is_missing(up, corpus, tmp_p
     assert_whole(cluster.epoch(7), corpus)
 
 
+def test_a_blank_master_with_a_damaged_manifest_takes_over_beside_a_changed_file(up, corpus, tmp_path):
+    cluster = up(3, *NO_SPARE)
+    cluster.epoch(0)
+    set_flag(cluster, "m0", "--manifest", manifest := index(tmp_path))
+    with manifest.open("r+b") as file:
+        file.seek(manifest.stat().st_size // 2)
+        file.write(bytes(1000))
+    change_a_file(corpus, tmp_path / "corpus")
+    restart(cluster, "m0", wiped=True)
+    assert exits_or_leads(cluster) == "leads"
+
+
 def test_a_blank_master_takes_over_beside_a_folder_that_a_new_job_would_refuse(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)

@@ -407,6 +407,38 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "a known issue"]
+    fn loss_that_wavers_at_any_rate_does_not_sink_the_rate() {
+        let calls = Cell::new(0);
+        // Each for 2 s.
+        let loss_at = |_, _| [0.05, 0.3][calls.replace(calls.get() + 1) / 1800 % 2];
+        let rate = mean_rate(&mut RateController::default(), loss_at);
+        assert!(rate > 0.2, "{rate}");
+    }
+
+    #[test]
+    #[ignore = "a known issue"]
+    fn the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down() {
+        let mut controller = RateController::default();
+        controller.set_cap(Some(CAP));
+        let mut number = 0;
+        // At a low rate, it takes seconds to send an interval's frames.
+        let mut interval = |controller: &mut RateController, lost| {
+            number += 1;
+            let now = HOLD_FOR * number;
+            controller.count_sent(now, controller.bits_per_second().unwrap() / 400);
+            controller.count_announced(LinkId(0), number, 1000);
+            controller.count_lost(LinkId(0), number, lost);
+            controller.adjust(now);
+        };
+        while !controller.trial.is_some_and(|trial| trial.has_held) {
+            interval(&mut controller, 1000);
+        }
+        (0..5).for_each(|_| interval(&mut controller, 0));
+        assert_eq!(controller.bits_per_second(), Some(CAP));
+    }
+
+    #[test]
     fn near_total_loss_a_change_that_chance_explains_is_no_difference() {
         let losing = |lost| Frames { announced: 1000.0, settled: 1000.0, lost };
         let trial = Trial { before: losing(1000.0), cuts: 1, share: 0.5, ..Trial::default() };
