@@ -33,4 +33,5 @@ A sweep of wrappers for this fix also found that two prefetchers in a row, each 
 The outer one gets the inner one's copy and drops it between two fetches, so nothing shows which batch its own copy is of. That is put down to the latest, and the first batch seems passed over.
 To put it down to a batch that has just died was tried. That mended this case, but missed a batch at every step behind a filter that drops a pass's first batch and one such prefetcher, which leave the same arrays alive.
 
-That attempt also showed that a batch is missed if such a filter drops the second. The loader counts held batches back from the latest, and stops at the dead one. No other count has been tried.
+That attempt also showed that a batch is missed if such a filter drops the second. The loader asks only whether the batch before the latest is held, and that one is gone.
+To count all that live did not mend it. To look one batch further back as well did, and passed the tests of filters and prefetchers. That changes how every loop is judged, and has not been swept, so it was not kept.

@@ -24,7 +24,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
 | `test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher`, `test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch`, `test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher` | [Other loops make the same calls](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), and need another answer. |
 | `test_a_prefetcher_that_copies_may_read_from_another` | It [looks like one prefetcher behind a filter](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), which a fix made miss a batch. |
-| `test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch` | The count of held batches [stops at one that is gone](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). |
+| `test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch` | The search for held batches [stops at one that is gone](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). A wider one mends it, but has not been shown to be safe. |
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
