@@ -17,12 +17,10 @@ from torch.utils.data import DataLoader
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
-from transformers.trainer_pt_utils import find_batch_size
 
 from reshuffle import StateMismatch
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
-from reshuffle.torch._lead import Lead
 from reshuffle.torch._loader import is_called_from, is_read_by
 
 __all__ = ["Trainer", "last_checkpoint"]
@@ -74,11 +72,22 @@ def _is_read_by_the_loop() -> bool:
     return is_read_by("transformers.") or is_called_from("get_batch_samples")
 
 
-def _handing_over(batches: Iterator[Any], loader: EpochLoader) -> Iterator[Any]:
-    for batch in batches:
-        loader._readers.hand_over([batch])
-        yield batch
-    loader._readers.end_wrapper()
+class _CountedBatches:
+    """Knows how many samples the latest batch has. None of its tensors need have a row for each."""
+
+    def __init__(self, loader: ValidationLoader) -> None:
+        self._loader, self.samples = loader, 0
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_loader"), name)
+
+    def __len__(self) -> int:
+        return len(self._loader)
+
+    def __iter__(self) -> Iterator[Any]:
+        for turn, batch in enumerate(self._loader):
+            self.samples = self._loader._samples_in(turn)
+            yield batch
 
 
 class _Start(NamedTuple):
@@ -138,8 +147,8 @@ class Trainer(transformers.Trainer):
     _resumed: TrainerState | None = None
     _start = _Start(0, 0)
     _training_loader: EpochLoader | None = None
-    _epoch_iterator: Iterator[Any] | None = None
     _losses: _Losses | None = None
+    _evaluated: _CountedBatches
     _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
     _loss_shifts_labels = False
     _validation_loader: tuple[object, ValidationLoader] | None = None
@@ -168,7 +177,7 @@ class Trainer(transformers.Trainer):
         try:
             return super()._inner_training_loop(*args, **options)
         finally:
-            self._training_loader = self._epoch_iterator = None
+            self._training_loader = None
 
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
@@ -176,19 +185,6 @@ class Trainer(transformers.Trainer):
         if self._training_loader:
             self._training_loader.next_pass_length()
         return prepared
-
-    def get_batch_samples(self, epoch_iterator: Iterator[Any], *args: Any, **options: Any) -> Any:
-        """A subclass of our loader may fetch ahead. Behind a wrapper, the loader follows the steps itself."""
-        loader = self._training_loader
-        if loader is not None and type(loader).__iter__ is not EpochLoader.__iter__:
-            if epoch_iterator is not self._epoch_iterator:
-                self._epoch_iterator = epoch_iterator
-                is_one_for_one = len(loader) == loader._length
-                loader._readers.expect_wrapper(
-                    Lead(is_one_for_one=is_one_for_one, has_length=True, is_early=False)
-                )
-            epoch_iterator = _handing_over(epoch_iterator, loader)
-        return super().get_batch_samples(epoch_iterator, *args, **options)
 
     def get_train_dataloader(self) -> Any:
         # A second loader would take the dataset away from the one that is being trained on.
@@ -226,8 +222,9 @@ class Trainer(transformers.Trainer):
             return super().evaluation_loop(dataloader, *args, **options)
         stock_gather, self.gather_function = self.gather_function, self._gather_uneven
         losses = self._losses = _Losses(self.args.device, skips_nan=self.args.logging_nan_inf_filter)
+        self._evaluated = _CountedBatches(dataloader)
         try:
-            output = super().evaluation_loop(cast(Any, dataloader), *args, **options)
+            output = super().evaluation_loop(cast(Any, self._evaluated), *args, **options)
         finally:
             self.gather_function, self._losses = stock_gather, None
         if (loss := losses.mean(self.accelerator)) is not None and output.metrics is not None:
@@ -238,9 +235,7 @@ class Trainer(transformers.Trainer):
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
         if self._losses is None:
             return super().prediction_step(model, inputs, *args, **options)
-        # The first tensor may have no row for each sample, as with a bag of tokens or a graph's nodes.
-        targets = [inputs[it] for it in self.label_names if it in inputs]
-        samples = find_batch_size(targets) or find_batch_size(inputs) or self.args.eval_batch_size
+        samples = self._evaluated.samples
         with self._own_means():
             labels = self._get_num_items_in_batch([inputs], self.args.device)
             outputs = super().prediction_step(model, inputs, *args, **options)
