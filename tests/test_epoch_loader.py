@@ -363,6 +363,20 @@ def test_a_pickled_loader_goes_on_from_its_position(up, batches):
     assert sum(1 for _ in range(loader.next_epoch, EPOCHS) for _ in loader) == 13 * EPOCHS - batches
 
 
+def test_a_loader_may_be_pickled_on_a_thread_once_its_last_gradients_are_dropped(up):
+    loader = EpochLoader(DataLoader(Dataset(up(1).socket("w0"), tail="pad"), 8))
+    weight = torch.zeros(1, requires_grad=True)
+    optimizer = torch.optim.SGD([weight])
+    for number, _ in enumerate(loader, 1):
+        weight.sum().backward()
+        if number % 5 == 0:
+            optimizer.step()
+    optimizer.zero_grad()
+    with ThreadPoolExecutor(1) as thread:
+        pickled = thread.submit(pickle.dumps, loader).result()
+    assert pickle.loads(pickled).state_dict()["is_over"]
+
+
 def test_a_pickled_loader_stays_in_a_finished_epoch_that_the_loop_has_named(up):
     dataset = Dataset(up(1).socket("w0"), tail="pad")
     loader = EpochLoader(DataLoader(dataset, 8))
@@ -1306,20 +1320,28 @@ def test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch(open
     assert samples_before(loader) == 96
 
 
-def test_a_prefetcher_that_copies_may_read_from_another(open_dataset):
-    def prefetch(batches):
-        held = None
-        for batch in batches:
-            batch = {"x": batch["x"].clone()}
-            if held:
-                yield held
-            held = batch
-        yield held
+def prefetch_a_copy(batches):
+    held = None
+    for batch in batches:
+        batch = {"x": batch["x"].clone()}
+        if held:
+            yield held
+        held = batch
+    yield held
 
+
+def test_a_prefetcher_that_copies_may_read_from_another(open_dataset):
     loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
-    for number, batch in enumerate(prefetch(prefetch(loader)), 1):
+    for number, batch in enumerate(prefetch_a_copy(prefetch_a_copy(loader)), 1):
         loop.train(batch)
         assert samples_before(loader) == min(8 * number, 101)
+
+
+def test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for batch in islice(prefetch_a_copy(it for number, it in enumerate(loader) if number != 1), 5):
+        loop.train(batch)
+    assert samples_before(loader) == 48
 
 
 def test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher(open_dataset):
@@ -1977,6 +1999,35 @@ def test_an_epoch_is_over_if_its_last_gradients_are_dropped_behind_a_thread(open
             optimizer.zero_grad()
     optimizer.zero_grad()
     assert loader.state_dict()["is_over"]
+
+
+def accumulate_behind_a_thread(loader, loop, bursts, passes=1):
+    """Steps at every fifth batch. Before each batch the thread fetches one of the `bursts`."""
+    batches, held = iter(loader), []
+    with ThreadPoolExecutor(1) as thread:
+        for number, burst in enumerate(bursts, 1):
+            held += thread.submit(list, islice(batches, burst)).result()
+            batch = held.pop(0)
+            for _ in range(passes):
+                loop.backward(batch)
+            if number % 5 == 0:
+                loop.step()
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+def test_a_state_leaves_out_the_batches_whose_gradients_wait_after_a_threads_pass(open_dataset, passes):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    for epoch in range(EPOCHS):
+        accumulate_behind_a_thread(loader, loop, [2] * 13, passes)
+        assert samples_before(loader) == 101 * epoch + 80
+    loop.optimizer.zero_grad()
+    assert samples_before(loader) == 101 * EPOCHS
+
+
+def test_a_state_has_all_that_was_stepped_on_after_the_pass_of_a_thread_that_fell_behind(open_dataset):
+    loader, loop = EpochLoader(DataLoader(open_dataset(), 8)), Loop()
+    accumulate_behind_a_thread(loader, loop, [4, 1, 0, 0, *[1] * 9])
+    assert samples_before(loader) == 80
 
 
 def test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over(open_dataset):
