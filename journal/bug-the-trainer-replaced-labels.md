@@ -14,3 +14,10 @@ The first fix counted them by the labels. A tester of the trainers' fixes found 
 **Cost.** The ranks of a split model exchange a number as a `ValidationLoader` is made. A sample that a collator drops still counts in its batch's weight, as in the stock Trainer, unless the loss is weighed by tokens.
 
 **Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next two in `test_validation.py`.
+
+## Still open
+
+Taking the count from the loader broke two things. Found by a tester of that fix, on one rank, on several, and on split models.
+
+- The stock loop now gets a wrapper of the loader, which `num_examples` does not know. So it multiplies the batches by the training batch size: 48 for a split of 23.
+- A collator's rows no longer count. With one that drops every third sample, `eval_loss` was 157 on one rank and 177 on two, where the mean is 169.

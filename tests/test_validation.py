@@ -258,6 +258,31 @@ def test_the_trainer_takes_a_new_collator_for_the_same_split(predict):
     assert min(predict(lambda numbers: as_a_bag([it + 100 for it in numbers])).label_ids) == 100
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainer_counts_the_samples_of_the_split(up, corpus, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Model(torch.nn.Linear):
+        def forward(self, tokens):
+            return {"logits": tokens}
+
+    write_split(tmp_path / "corpus", 10)
+    split = ValidationDataset(up(1, "--validation", "val").socket("w0"), transform=lambda *_: {"tokens": 1})
+    trainer = Trainer(Model(1, 1), TrainingArguments(tmp_path, use_cpu=True))
+    assert trainer.evaluation_loop(trainer.get_eval_dataloader(split), "Evaluation").num_samples == 10
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops(predict):
+    def without_the_bad_ones(numbers):
+        sound = torch.tensor([it for it in numbers if it % 4])
+        return {"tokens": sound, "labels": sound}
+
+    assert predict(without_the_bad_ones).metrics["test_loss"] == pytest.approx(33 / 7)
+
+
 def make_datasets_and_then_the_group(rank, rendezvous, socket):
     training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)
