@@ -11,13 +11,15 @@ And after an evaluation, `predict` on the same split passed over a new `data_col
 
 The first fix counted them by the labels. A tester of the trainers' fixes found that a detector's, which are a list, then weighed a batch's loss by the objects in its first image. Case: `eval_loss_of_a_detector`.
 
-**Cost.** The ranks of a split model exchange a number as a `ValidationLoader` is made. A sample that a collator drops still counts in its batch's weight, as in the stock Trainer, unless the loss is weighed by tokens.
+**Cost.** The ranks of a split model exchange a number as a `ValidationLoader` is made. A sample that a collator drops still counts in its batch's weight, as in the stock Trainer, if the batch's fields differ in length and the loss is not weighed by tokens.
 
-**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next two in `test_validation.py`.
+**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next four in `test_validation.py`.
 
-## Still open
+## What that broke
 
 Taking the count from the loader broke two things. Found by a tester of that fix, on one rank, on several, and on split models.
 
-- The stock loop now gets a wrapper of the loader, which `num_examples` does not know. So it multiplies the batches by the training batch size: 48 for a split of 23.
-- A collator's rows no longer count. With one that drops every third sample, `eval_loss` was 157 on one rank and 177 on two, where the mean is 169.
+- The stock loop got a wrapper of the loader, which `num_examples` did not know. So it multiplied the batches by the training batch size: 48 for a split of 23.
+- A collator's rows no longer counted. With one that drops every third sample, `eval_loss` was 157 on one rank and 177 on two, where the mean is 169.
+
+Now `num_examples` knows the wrapper, and a batch counts by its rows if all of its fields have as many.

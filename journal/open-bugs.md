@@ -23,8 +23,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
 | `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead` | A fix [made other subclasses repeat batches](bug-lightning-and-wrappers-that-read-ahead.md#the-hugging-face-trainer), and was undone. |
 | `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
-| `test_the_trainer_counts_the_samples_of_the_split` | A regression: `num_examples` [does not know the wrapper that counts a batch's samples](bug-the-trainer-replaced-labels.md#still-open). |
-| `test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops` | A regression: the loader [counts samples before the collator has them](bug-the-trainer-replaced-labels.md#still-open). |
 | `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
 | `test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher`, `test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch`, `test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher` | [Other loops make the same calls](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), and need another answer. |
 | `test_a_prefetcher_that_copies_may_read_from_another` | It [looks like one prefetcher behind a filter](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), which a fix made miss a batch. |

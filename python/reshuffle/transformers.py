@@ -72,6 +72,13 @@ def _is_read_by_the_loop() -> bool:
     return is_read_by("transformers.") or is_called_from("get_batch_samples")
 
 
+def _rows(batch: Any) -> int | None:
+    """How many rows a batch has, if all its fields agree. A collator may drop samples, or cut them up."""
+    fields = [it for it in batch.values() if isinstance(it, list) or getattr(it, "ndim", 0)]
+    lengths = set(map(len, fields))
+    return lengths.pop() if len(lengths) == 1 else None
+
+
 class _CountedBatches:
     """Knows how many samples the latest batch has. None of its tensors need have a row for each."""
 
@@ -235,7 +242,7 @@ class Trainer(transformers.Trainer):
     def prediction_step(self, model: Any, inputs: Any, *args: Any, **options: Any) -> Any:
         if self._losses is None:
             return super().prediction_step(model, inputs, *args, **options)
-        samples = self._evaluated.samples
+        samples = _rows(inputs) or self._evaluated.samples
         with self._own_means():
             labels = self._get_num_items_in_batch([inputs], self.args.device)
             outputs = super().prediction_step(model, inputs, *args, **options)
@@ -277,7 +284,7 @@ class Trainer(transformers.Trainer):
 
     def num_examples(self, dataloader: Any) -> int:
         """Counts every rank's samples, since our dataset has only this one's."""
-        if isinstance(dataloader, ValidationLoader):
+        if isinstance(dataloader, ValidationLoader | _CountedBatches):
             return dataloader.split_samples
         if not isinstance(dataloader, EpochLoader):
             return super().num_examples(dataloader)
