@@ -23,6 +23,7 @@ At first it did not wait for an etcd that was late (`test_a_new_machine_waits_fo
 **Cause.** The refused start left its manifest and its corpus's name in the folder, and the next was held to those before any record was asked.
 
 **Fix.** If the corpus is refused and the folder lacks the manifest that a master's or a worker's record names, `up` makes the record's again. A folder that has a record keeps the name of its corpus.
+At first that passed over a file of a later version too, which must be refused; `test_up_refuses_a_file_of_another_version_and_leaves_it_as_it_is` showed it.
 
 **Cost.** In that state, the files that differ are hashed before a refusal.
 

@@ -69,6 +69,9 @@ impl RunFolder {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
         self.build_or_check(spec).or_else(|error| {
+            if let Some(CorpusError::OtherVersion { .. }) = error.downcast_ref() {
+                return Err(error);
+            }
             // If the job's was deleted, a refused start may have left another, or an `--exclude` may match no more.
             let own = self.manifest();
             let is_lost = |digest: &_| !Manifest::open(&own).is_ok_and(|it| it.digest() == *digest);
