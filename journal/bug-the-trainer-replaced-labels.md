@@ -13,7 +13,7 @@ The first fix counted them by the labels. A tester of the trainers' fixes found 
 
 **Cost.** The ranks of a split model exchange a number as a `ValidationLoader` is made. A sample that a collator drops still counts in its batch's weight, as in the stock Trainer, if the batch's fields differ in length and the loss is not weighed by tokens.
 
-**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next four in `test_validation.py`.
+**Tests.** `test_the_trainer_needs_no_row_for_each_sample_in_a_batchs_first_field` and the next five in `test_validation.py`.
 
 ## What that broke
 

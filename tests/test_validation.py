@@ -283,6 +283,26 @@ def test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops(predict)
     assert predict(without_the_bad_ones).metrics["test_loss"] == pytest.approx(33 / 7)
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainer_takes_no_list_of_views_for_a_batchs_rows(up, corpus, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Model(torch.nn.Linear):
+        def forward(self, views, return_loss=True):
+            return {"loss": views[0].float().mean()}
+
+    def as_views(numbers):
+        return {"views": [torch.tensor(numbers)] * 2}
+
+    write_split(tmp_path / "corpus", 10)
+    socket = up(1, "--validation", "val").socket("w0")
+    split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
+    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=4)
+    assert Trainer(Model(1, 1), arguments, as_views).evaluate(split)["eval_loss"] == pytest.approx(4.5)
+
+
 def make_datasets_and_then_the_group(rank, rendezvous, socket):
     training, split = Dataset(socket, tail="pad"), ValidationDataset(socket)
     dist.init_process_group("gloo", rendezvous, rank=rank, world_size=2)

@@ -4,7 +4,7 @@ import json
 import math
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -74,9 +74,11 @@ def _is_read_by_the_loop() -> bool:
 
 def _rows(batch: Any) -> int | None:
     """How many rows a batch has, if all its fields agree. A collator may drop samples, or cut them up."""
-    fields = [it for it in batch.values() if isinstance(it, list) or getattr(it, "ndim", 0)]
-    lengths = set(map(len, fields))
-    return lengths.pop() if len(lengths) == 1 else None
+    fields = list(batch.values()) if isinstance(batch, Mapping) else []
+    lengths = {len(it) for it in fields if isinstance(it, torch.Tensor) and it.ndim}
+    # A list need have no entry for each row, as with an image's two views.
+    is_agreed = len(lengths) == 1 and all(len(it) in lengths for it in fields if isinstance(it, list))
+    return lengths.pop() if is_agreed else None
 
 
 class _CountedBatches:
