@@ -34,4 +34,5 @@ The outer one gets the inner one's copy and drops it between two fetches, so not
 To put it down to a batch that has just died was tried. That mended this case, but missed a batch at every step behind a filter that drops a pass's first batch and one such prefetcher, which leave the same arrays alive.
 
 That attempt also showed that a batch is missed if such a filter drops the second. The loader asks only whether the batch before the latest is held, and that one is gone.
-To count all that live did not mend it. To look one batch further back as well did, and passed the tests of filters and prefetchers. That changes how every loop is judged, and has not been swept, so it was not kept.
+A change of two lines in `_held.py` mends that test, and passes 50 nearby ones. One line asks whether either of the two batches before the latest may be held. The other counts all that live, and not only those up to the first that is gone, which alone did not mend it.
+That changes how every loop is judged, and has not been tried on other loops, so it is not in.
