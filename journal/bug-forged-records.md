@@ -37,3 +37,15 @@ A leader took any bare term that far ahead for a lie, and so never reached it.
 **Cost.** Such a hello causes an election, as one that is a single term ahead always could. A worker whose term a faulty proxy had set to 2^40 caused about 63 until it was evicted, where before it caused none. The job went on.
 
 **Tests.** `a_leader_catches_up_with_a_member_whose_term_is_far_ahead` in `forgeries.rs`, and the seed, `a_job_with_credentials_goes_on_after_many_cuts_and_forgeries`.
+
+## The judge believed a forgery
+
+Found by a sweep of the simulation (seed 7095002272). It is still open.
+
+**How it showed.** The judge said that a caller was "told of no release, but knows of" epoch 999. That caller was the liar, and had made the release up.
+
+**Cause.** A liar copied the leader's record and added a release. Before its hello came, the leader began a new generation, since one of two workers had been removed.
+A copy with no seal is turned away only if it is ahead of the record, and this one was now behind. So the leader ignored the release, let the liar in as no member, and told it the truth.
+The judge demands that a caller is told of no less than it remembers, unless a later launch has overruled that. It makes no exception for a generation, or for a lie.
+
+The seed fails in the same way before the fix above. It passes at `5f73be9`, where it takes another course.

@@ -70,6 +70,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_control_message_shows_any_flipped_bit` | They have [no checksum of their own](bug-a-flipped-bit-stalled-a-job.md). |
 | `wiped_first_members_leave_a_master_that_has_guessed_for_the_one_that_leads_their_job` | They [cannot be told from a new job's workers](bug-a-new-jobs-workers-served-an-old-one.md) whose names an earlier job misses. |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
+| `a_master_may_ignore_a_forged_release_of_an_earlier_generation` | The judge [takes a forged hello at its word](bug-forged-records.md#the-judge-believed-a-forgery), and does not know that a generation overrules releases. The master is right. |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it` | The later one [sees just what it would if there were no other](bug-an-earlier-launch-went-on.md). |
 | `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk` | The launch [sees just what a job's first does](bug-a-replacement-took-an-evicted-name.md). |
 | `test_a_job_that_has_shrunk_to_one_machine_is_not_taken_for_a_trial_that_was_there_first` | A later line of one machine that is behind [is taken for a trial](bug-run-took-another-jobs-folder.md). |
