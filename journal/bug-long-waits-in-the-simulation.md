@@ -46,6 +46,13 @@ To give a relay its weight back when a sender returns would take a new message, 
 
 Seed 92005324, found by a sweep, is still open. The worker was not told of the reset, and dialled again only 10 s later. Its urgent fetch then waited over 5 s more, at the sender and at the one relay, whose link was full.
 
+## An urgent fetch that was made twice
+
+Seed 95014765, found by a sweep, is still open. A wiped worker came back during an early start, under a cap of 323 kbit/s, and at once made an urgent fetch for its first read.
+That waited 6.3 s at the sender, whose window at the relay was full of the stream, and its end reached the worker only after 13 s.
+The worker still lacked both samples, probably since the link loses 2% of frames, and asked again. The limit of 15 s passed before that was answered. No fix has been tried.
+The seed passes at `5f73be9`, where it takes another course.
+
 ## Parity that was lost for all
 
 In seed 1031010309, 62 workers under multicast had no slices after two minutes, and so in 23 of 24 runs of that job. They were slow, and not stuck. The fabric lost half of all datagrams, in runs, for all receivers at once.

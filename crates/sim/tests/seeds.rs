@@ -254,6 +254,12 @@ fn a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice() {
+    faults_of_passing(95_014_765..95_014_766);
+}
+
+#[test]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }
