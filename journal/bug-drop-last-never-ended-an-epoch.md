@@ -15,3 +15,9 @@ At first any iterator's last batch counted, also that of a peek with a larger ba
 **Limit.** With `check_reads=False` the dataset sees no loader, and a wrapper's batches need not be of its samples. docs/resuming.md says to save `epoch + 1` there.
 
 **Test.** `test_an_epoch_is_over_after_its_last_full_batch_under_drop_last` and the next in `test_dataset.py`.
+
+## Still open
+
+Both costs above are known issues. Up to its checkpoint, a loop that goes on to read the dropped samples makes the same calls as one that does not, and needs the other `resume_at`. For the loader that shuffles no fix has been tried.
+
+**Tests.** `test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume` and the next in `test_dataset.py` are expected to fail.

@@ -58,6 +58,7 @@ The repeat remains at a pass's first batch, where a prefetcher has made the same
 
 **A wrapper that ends each epoch early,** under a module that steps by hand and leaves gradients at an epoch's end, resumed with the whole rest of that epoch in place of most of the next. Case: `cut_wrapper_by_hand`. Now the batches that lead a pass end at the wrapper's length, if they begin within it. Behind one that merges, a step in the epoch's second half lies beyond. Test: `test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early`.
 A checkpoint does not say which kind of wrapper it had. So a resume with another batch size may read on past the early end, with no sample repeated or missed.
+It also reads past the end if such a wrapper fetches ahead as well, under a module that steps by hand, and then samples are missed too, as some were before these fixes. No fix has been tried for either. `test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients` and the next are expected to fail.
 
 ## The Hugging Face Trainer
 

@@ -157,6 +157,8 @@ Now, wherever under half are kept, only workers that remember count, towards eit
 machine that has restarted: nobody had to tell it of later changes. Until the removal is confirmed, any copy with the last release does, so a power cut in the middle of one takes no flag. And all voters together go on whatever they have lost, as they did before the removal: without that, seeds 412, 8093000202, 8093000332 and 8093000488 were stuck.
 While a voter is away, the wait for `keep --force` now also comes if the only ones of the few to keep their disks had missed the removal, or if the few are wiped and the removed have restarted.
 A tester found one more such wait: a removed worker is wiped along with the leader, before a standby has seen the removal confirmed, while the other is off (`a_replaced_leaders_machine_stops_the_few`).
+That is still open, and `an_empty_disk_counts_beside_one_of_the_few_that_has_the_removal` in `quorums.rs` is expected to fail.
+A mend is one more condition in `majority_may_be_elsewhere`: every voter that is heard counts, as before, if one of the few is heard that has the removal, since it would show what came after it. With that the test, the case and 4,500 seeds of the simulation passed. But no tester has tried it, and a mistake there releases an epoch twice, so it was left out.
 
 **Still open.** In five cases every master and every worker in reach holds just what it would in an ordinary recovery, so no rule can refuse the one and allow the other.
 

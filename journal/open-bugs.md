@@ -19,6 +19,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). To raise and to go on each broke such a program. |
 | `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. An error for those that merge refused a right one. |
 | `test_under_lightning_a_wrapper_that_merges_resumes_from_its_first_batch` | A regression of the fix for prefetchers, which [make the same calls until their second batch](bug-lightning-and-wrappers-that-read-ahead.md#what-those-fixes-broke). Mended for later batches. |
+| `test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients`, `test_under_lightning_a_wrapper_that_ends_early_may_resume_with_another_batch_size` | Regressions: it [is taken for a wrapper that merges batches](bug-lightning-and-wrappers-that-read-ahead.md#what-those-fixes-broke). No fix has been tried for these two. |
 | `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). An error refused right wrappers too. |
 | `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
 | `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead` | A fix [made other subclasses repeat batches](bug-lightning-and-wrappers-that-read-ahead.md#the-hugging-face-trainer), and was undone. |
@@ -30,6 +31,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
 | `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
 | `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
+| `test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume`, `test_a_loop_from_the_saved_epoch_may_make_a_loader_that_shuffles_under_drop_last` | Regressions: up to the checkpoint they [make the same calls as a loop whose epoch is over](bug-drop-last-never-ended-an-epoch.md#still-open), which is commoner. |
 | `test_a_survivor_with_no_process_group_may_resume_before_the_membership_changes` | It [looks like one of several trainers with no process group](bug-a-lone-survivor-kept-its-old-slice.md#still-open), which needs its old slice. |
 | `test_a_lone_member_validates_on_its_part_while_a_removed_one_reads_on`, `test_a_lone_members_trainer_restarts_in_its_own_slice_while_a_removed_one_reads_on`, `test_one_of_a_lone_members_ranks_may_restart_by_itself`, `test_a_lone_members_second_dataset_leaves_the_first_its_slice` | Regressions: a job's only member [is taken for its only reader](bug-a-lone-survivor-kept-its-old-slice.md#what-the-fix-broke). The bug that this fixed was worse. |
 | `test_an_epoch_is_over_if_several_ranks_drop_its_last_gradients` | To go by each rank's own gradients [made their states differ](bug-a-finished-epoch-ran-again.md#still-open). |
@@ -56,6 +58,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_new_job_begins_without_its_standby_once_an_earlier_job_at_its_addresses_is_stopped` | Its master [cannot be told from a replacement that has guessed at its job](bug-a-standby-began-another-job.md), whose other master has fallen silent. |
 | `a_new_jobs_nodes_stay_with_its_master_though_an_earlier_job_runs_at_their_other_address` | A few workers whose names that job misses [cannot be told from its own, wiped](bug-a-new-jobs-workers-served-an-old-one.md), which must go back to it. |
 | `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` | [Only the leader's record says that a quorum has saved the removal](bug-removing-a-majority.md#the-leader-lost-its-record). To let the few vouch for it released an epoch twice. |
+| `an_empty_disk_counts_beside_one_of_the_few_that_has_the_removal` | A regression: [an empty disk no longer counts](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back), which had let an epoch be released twice. A mend was left out as too little tested. |
 | `a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` | It [cannot be told from a job that has lost its master's machine in a power cut](bug-records-of-other-runs.md). |
 | `a_new_job_does_not_resume_one_whose_worker_was_left_running` | It [cannot be told from a job that has shrunk and lost its master](bug-records-of-other-runs.md). |
 | `test_a_release_that_no_worker_could_save_outlives_the_masters_record` | [A release that cannot be saved is served anyway](bug-releases-forgotten-in-a-crash.md), since a full disk may get room only once trainers move on. |

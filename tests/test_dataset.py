@@ -240,6 +240,38 @@ def test_a_peek_with_a_larger_batch_ends_no_epoch_under_drop_last(up):
     assert dataset.state_dict(12 * BATCH) == states[-1]
 
 
+def resumed_after_its_full_batches(cluster):
+    """A new dataset, and the state that it has loaded from the end of epoch 0's pass under `drop_last`."""
+    dataset, resumed = dataset_on(cluster, tail="drop"), dataset_on(cluster, tail="drop")
+    dataset.set_epoch(0)
+    state = dataset.state_dict(len(keys_of(DataLoader(dataset, BATCH, drop_last=True))))
+    resumed.load_state_dict(state)
+    return resumed, state
+
+
+def test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume(up):
+    dataset, state = resumed_after_its_full_batches(up(1))
+    read = []
+    for epoch in range(state["resume_at"], 1):
+        dataset.set_epoch(epoch)
+        read += keys_of(DataLoader(dataset, BATCH, drop_last=True))
+        read += [dataset[index][0] for index in range(len(read), len(dataset))]
+    assert len(read) == 101 % BATCH
+
+
+def test_a_loop_from_the_saved_epoch_may_make_a_loader_that_shuffles_under_drop_last(up):
+    dataset, state = resumed_after_its_full_batches(up(1))
+    read = []
+    for epoch in range(state["epoch"], 2):
+        dataset.set_epoch(epoch)
+        try:
+            loader = DataLoader(dataset, BATCH, shuffle=True, drop_last=True)
+        except ValueError as error:
+            raise AssertionError("the resume was refused") from error
+        read += keys_of(loader)
+    assert len(read) == 12 * BATCH
+
+
 def test_a_state_from_another_job_is_refused(up):
     first, second = dataset_on(up(1)), dataset_on(up(1, "--seed", 1))
     first.set_epoch(0)

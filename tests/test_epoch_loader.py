@@ -1022,6 +1022,41 @@ def test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_ea
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients(
+    open_dataset, lightning_parts, tmp_path
+):
+    from lightning_modules import Manual
+    from reshuffle.lightning import DataModule
+
+    def fit(epochs, **options):
+        trainer, module = lightning_parts[0](max_epochs=epochs), Manual()
+        data = DataModule(DataLoader(open_dataset(), 8))
+        trainer.fit(module, wrapped(data, lambda it: copies(fetch_ahead(it, 1)), lambda _: 6), **options)
+        return trainer, module
+
+    fit(1)[0].save_checkpoint(tmp_path / "last.ckpt")
+    assert fit(2, ckpt_path=tmp_path / "last.ckpt")[1].steps.tolist() == fit(2)[1].steps.tolist()
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_under_lightning_a_wrapper_that_ends_early_may_resume_with_another_batch_size(
+    open_dataset, order, lightning_parts, tmp_path
+):
+    from reshuffle.lightning import DataModule
+
+    def fit(batch_size, checkpoint=None, **options):
+        trainer, module = lightning_parts[0](**options), lightning_parts[1]()
+        data, batches = DataModule(DataLoader(open_dataset(), batch_size)), 56 // batch_size
+        trainer.fit(
+            module, wrapped(data, lambda it: islice(it, batches), lambda _: batches), ckpt_path=checkpoint
+        )
+        trainer.save_checkpoint(tmp_path / "last.ckpt")
+        return module.model.trained_on
+
+    assert fit(8, max_steps=4) + fit(4, tmp_path / "last.ckpt") == order[:56] + order[101:157]
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_under_lightning_a_wrapper_that_merges_may_give_the_loaders_length(stop_and_resume, order):
     for steps in (2, 5, 10):
         assert stop_and_resume(steps, in_pairs) == order

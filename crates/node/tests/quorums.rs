@@ -616,6 +616,14 @@ fn the_one_that_is_left_may_lose_its_disk_while_those_removed_run_on() {
     assert!(stage.status().leads);
 }
 
+/// The standby has not seen the removal confirmed, and `w1` was replaced along with the leader.
+#[test]
+#[ignore = "a known issue"]
+fn an_empty_disk_counts_beside_one_of_the_few_that_has_the_removal() {
+    let (stage, copy) = alone_after_a_removal(false);
+    assert!(leads_after_restarts(stage, &[Some(&copy), None]));
+}
+
 #[test]
 fn the_few_go_on_after_a_power_cut_that_has_left_one_of_them_its_folder() {
     let mut stage = Stage::start(config(5), Some(record_of(5)), AnyLedger { is_shared: false });
