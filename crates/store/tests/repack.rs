@@ -78,3 +78,34 @@ fn a_repack_loses_nothing_to_a_failing_disk_a_kill_or_a_power_cut() {
         }
     }
 }
+
+/// Each step syncs both files, while trainers wait. With no large samples it takes about 550.
+#[test]
+#[ignore = "a known issue"]
+fn a_repack_with_little_room_takes_few_steps_though_some_samples_are_large() {
+    const SAMPLES: u32 = 4000;
+    const BYTES: u64 = 4_000_000;
+    let size_of =
+        |id: u32| if id.is_multiple_of(40) { 10_000 } else { 1 + u64::from(id).pow(2) * 7919 % 1499 };
+    let (mut store, mut held) = (open(&MemoryDisk::new()), Vec::new());
+    store.grow_to(BYTES).unwrap();
+    for id in 0..3 * SAMPLES {
+        while store.used_bytes() + size_of(id) > BYTES {
+            store.remove(held.swap_remove(id as usize * 31 % held.len()));
+        }
+        put(&mut store, id, size_of(id) as usize);
+        held.push(id);
+    }
+    while store.used_bytes() + store.least_room_to_repack() > BYTES {
+        store.remove(held.pop().unwrap());
+    }
+    store.sync().unwrap();
+
+    let (mut pass, mut steps) = (store.begin_repack(|_| true), 0);
+    while let Some(step) = store.next_repack_step(&mut pass) {
+        let shrunk = step.run(store.disk());
+        store.finish_shrink(shrunk).unwrap();
+        steps += 1;
+    }
+    assert!(steps <= SAMPLES / 4, "{steps} steps");
+}
