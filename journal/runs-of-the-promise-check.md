@@ -73,6 +73,8 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | c956467 | seeds 980001 to 980012: each transport, with and without etcd, 5 and 17 members, with no round left out | 48 | 272 | 3,560 | none |
 | c956467 | the rounds that change members or aim at masters: seeds 980015 and 980016 | 11 | 33 | 945 | none |
 | c956467 | `--launches`, seeds 980013 and 980014 | 4 | 24 | 80 | none |
+| fffaf33 | seeds 990001 to 990012: each transport, with and without etcd, 5 and 17 members, with no round left out | 37 | 213 | 2,650 | none |
+| fffaf33 | `--launches`, seeds 990013 and 990014 | 4 | 30 | 82 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
