@@ -75,6 +75,7 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | c956467 | `--launches`, seeds 980013 and 980014 | 4 | 24 | 80 | none |
 | fffaf33 | seeds 990001 to 990012: each transport, with and without etcd, 5 and 17 members, with no round left out | 37 | 213 | 2,650 | none |
 | fffaf33 | `--launches`, seeds 990013 and 990014 | 4 | 30 | 82 | none |
+| 4d872bf | `--launches`, with Accelerate and the Trainer, which those had not drawn: seeds 990015 and 990016 | 2 | 10 | 32 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
