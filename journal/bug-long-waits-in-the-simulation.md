@@ -52,6 +52,7 @@ Seed 95014765, found by a sweep, is still open. A wiped worker came back during 
 That waited 6.3 s at the sender, whose window at the relay was full of the stream, and its end reached the worker only after 13 s.
 The worker still lacked both samples, probably since the link loses 2% of frames, and asked again. The limit of 15 s passed before that was answered. No fix has been tried.
 The seed passes at `5f73be9`, where it takes another course.
+Seed 95028348, from the same sweep, has the same kinds of fault and nodes, and a read that waited 14.4 s. It has not been traced.
 
 ## Parity that was lost for all
 

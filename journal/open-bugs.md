@@ -94,7 +94,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 |---|---|
 | `a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset` | A relay that had no sender [wins its rate back slowly](bug-long-waits-in-the-simulation.md#a-relay-that-had-lost-its-sender), while urgent fetches queue there. No fix has been tried. |
 | `a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen` | The worker [finds out only after 10 s](bug-long-waits-in-the-simulation.md#a-reset-that-only-the-relay-saw). No fix has been tried. |
-| `a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice` | An urgent fetch [waits behind the stream](bug-long-waits-in-the-simulation.md#an-urgent-fetch-that-was-made-twice) at the sender and at the relay, and is made again only once it has ended. No fix has been tried. |
+| `a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice`, `a_read_in_an_early_start_does_not_wait_long_behind_two_relays` | An urgent fetch [waits behind the stream](bug-long-waits-in-the-simulation.md#an-urgent-fetch-that-was-made-twice) at the sender and at the relay, and is made again only once it has ended. No fix has been tried. |
 | `loss_that_wavers_at_any_rate_does_not_sink_the_rate` | [Each fall of the loss passes for a cut's effect](bug-congestion-was-put-up-with.md#still-open). No fix has been tried. |
 | `the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down` | A loss that ends [while the rate is held down](bug-congestion-was-put-up-with.md#still-open) passes for cured. No fix has been tried. |
 | `a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again` | [Only a master tells it](bug-a-replaced-worker-starved-its-successor.md) that it was replaced. |

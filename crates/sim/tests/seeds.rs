@@ -260,6 +260,12 @@ fn a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice() 
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_in_an_early_start_does_not_wait_long_behind_two_relays() {
+    faults_of_passing(95_028_348..95_028_349);
+}
+
+#[test]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }
