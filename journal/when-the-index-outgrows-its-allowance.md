@@ -35,7 +35,7 @@ Only the last was built for the bound.
 
 ## What was built
 
-The operator is promised a total: the budget plus the allowance. So [whatever the index needs beyond its allowance](../crates/node/src/worker/cache/allowance.rs) is taken from the room for side information,
+The operator is promised a total: the budget plus the allowance. So [whatever the index needs beyond its allowance](../crates/worker/src/cache/allowance.rs) is taken from the room for side information,
 by the same steps that [give room back to a full file system](sharing-a-full-disk.md). It costs what the pieces cost and no more: 100 bytes too many are 0.01% of a 1 MB sample.
 
 The file must be shorter *before* the index is longer. So each plan leaves the index 16 bytes a sample to grow by, which is more than an epoch's cuts. Should fewer than 4 be left

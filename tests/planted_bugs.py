@@ -44,12 +44,12 @@ FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
-CACHE = "node/src/worker/cache/mod.rs"
-DISCARDS = "node/src/worker/trainers/discards.rs"
-ELECTION = "node/src/master/election.rs"
-VISIT = "node/src/worker/receive/peers/visit.rs"
-SPEEDS = "node/src/worker/receive/peers/speeds.rs"
-LAUNCH = "node/src/master/launch.rs"
+CACHE = "worker/src/cache/mod.rs"
+DISCARDS = "worker/src/trainers/discards.rs"
+ELECTION = "master/src/election.rs"
+VISIT = "worker/src/receive/peers/visit.rs"
+SPEEDS = "worker/src/receive/peers/speeds.rs"
+LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
@@ -62,13 +62,13 @@ BUGS = {
         ),
     ],
     "forget the validation part of the released epoch when the members change": [
-        ("node/src/worker/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
+        ("worker/src/tasks/plan.rs", ".filter(|&it| it != members);", ".filter(|_| false);"),
     ],
     "take a slice away from trainers that have gone back to it": [
-        ("node/src/worker/epoch.rs", "held == last || follows(last)", "held == last"),
+        ("worker/src/epoch.rs", "held == last || follows(last)", "held == last"),
     ],
     "acknowledge before sync": [
-        ("node/src/worker/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
+        ("worker/src/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
         (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
     ],
     "take a write that a sync overtook for durable": [
@@ -95,22 +95,22 @@ BUGS = {
     ],
     "end an early start's period before every slice is whole": [
         (
-            "node/src/master/early_start.rs",
+            "master/src/early_start.rs",
             "iter().all(|it| it.ready.is_some())",
             "iter().any(|it| it.ready.is_some())",
         ),
     ],
     "start early though some trainers did not ask to": [
-        ("node/src/master/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
+        ("master/src/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
     ],
     "let a trainer read what is not durable yet": [
-        ("node/src/worker/trainers/listing.rs", "store().is_durable(sample)", "store().is_written(sample)"),
+        ("worker/src/trainers/listing.rs", "store().is_durable(sample)", "store().is_written(sample)"),
     ],
     "fetch for a read what the stream is about to bring": [
         (CACHE, " && !self.plan().is_on_its_way(sample)", ""),
     ],
     "leave a missed sample until the stream ends": [
-        ("node/src/master/mod.rs", "self.tell_of_crossed_segments(out);", ""),
+        ("master/src/lib.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
     "release without reading back": [(CACHE, "self.checks.distrust(now, older_than);", "")],
     "ignore the term": [
@@ -119,23 +119,23 @@ BUGS = {
     ],
     "ignore the term, in nodes only": [NODES_IGNORE_THE_TERM],
     "a restarted worker forgets its term": [
-        ("node/src/worker/event_loop.rs", "record.as_ref().map_or(0, |record| record.term)", "0"),
+        ("worker/src/event_loop.rs", "record.as_ref().map_or(0, |record| record.term)", "0"),
     ],
     "a woken master takes a higher term with no quorum": [
         (ELECTION, "!= Phase::Waiting || !self.hears_quorum(now)", "!= Phase::Waiting"),
     ],
     "two masters, each content with the workers that it hears": [
-        ("node/src/master/quorum.rs", ".count() * 2 >", ".count() * 1000 >"),
+        ("master/src/quorum.rs", ".count() * 2 >", ".count() * 1000 >"),
     ],
     "count silence while no majority is heard": [
         (
-            "node/src/master/eviction.rs",
+            "master/src/eviction.rs",
             "let has_majority = self.hears_majority(now);",
             "let has_majority = true;",
         ),
     ],
     "count a restarted worker before it has caught up": [
-        ("node/src/master/quorum.rs", "slot.votes.is_caught_up() || self ==", "true || self =="),
+        ("master/src/quorum.rs", "slot.votes.is_caught_up() || self ==", "true || self =="),
     ],
     "release before a quorum has voted": [
         (
@@ -148,54 +148,54 @@ BUGS = {
         (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
     ],
     "hand a release over before it is saved": [
-        ("node/src/worker/trainers/answers.rs", "if state.awaits_save ||", "if false ||"),
+        ("worker/src/trainers/answers.rs", "if state.awaits_save ||", "if false ||"),
     ],
     "report a roster before it is saved": [
         (
-            "node/src/worker/event_loop/report.rs",
+            "worker/src/event_loop/report.rs",
             "self.record.saved_roster()",
             "state.map_or(0, |state| state.job.roster.digest())",
         ),
     ],
     "confirm a change that no quorum has saved": [
-        ("node/src/master/roster.rs", "it.saved_roster == digest", "it.saved_roster == digest || true"),
+        ("master/src/roster.rs", "it.saved_roster == digest", "it.saved_roster == digest || true"),
     ],
     "go on while another master is silent": [
-        ("node/src/master/callers.rs", "self.is_cleared || !self.knows_other_masters", "true"),
+        ("master/src/callers.rs", "self.is_cleared || !self.knows_other_masters", "true"),
     ],
     "count the votes of a majority that was replaced": [
         (ELECTION, "is_some_and(|it| it.1 >= round.0)", "is_some_and(|_| false)"),
     ],
     "believe a forged release": [
-        ("node/src/master/seals.rs", "self.key.is_none() || seal.is_some_and", "true || seal.is_some_and"),
+        ("master/src/seals.rs", "self.key.is_none() || seal.is_some_and", "true || seal.is_some_and"),
     ],
     "believe a forged vote": [
         (
-            "node/src/master/seals.rs",
+            "master/src/seals.rs",
             "self.key.is_none() || self.seal_proposal",
             "true || self.seal_proposal",
         ),
     ],
     "trust a wiped worker's old map": [
         (
-            "node/src/master/reports.rs",
+            "master/src/reports.rs",
             "(slot.link, slot.report, slot.needs, slot.told,",
             "(slot.link, slot.told,",
         ),
     ],
     "release before all have asked": [
-        ("node/src/master/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
+        ("master/src/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
     ],
     "take the rest of an epoch for the whole": [
         (
-            "node/src/worker/trainers/barrier.rs",
+            "worker/src/trainers/barrier.rs",
             "self.portion == release.portion()",
             "self.portion.epoch == release.epoch",
         ),
     ],
     "release the rest of an epoch to those that ask for another checkpoint": [
         (
-            "node/src/master/reports.rs",
+            "master/src/reports.rs",
             "Some(asked.id()) == coming.map(|coming| coming.id())",
             "Some(asked.id().1.is_some().then_some(asked.epoch).ok_or(asked.epoch)) == "
             "coming.map(|it| it.id().1.is_some().then_some(it.epoch).ok_or(it.epoch))",
@@ -205,17 +205,17 @@ BUGS = {
         ("plan/src/rest/mod.rs", "division = division.among(&stage_members);", "drop(stage_members);"),
     ],
     "release before all hold their slices": [
-        ("node/src/master/barrier.rs", "is_early = !self.members()", "is_early = false && !self.members()"),
+        ("master/src/barrier.rs", "is_early = !self.members()", "is_early = false && !self.members()"),
     ],
     "release before all local ranks have asked": [
         (
-            "node/src/worker/trainers/barrier.rs",
+            "worker/src/trainers/barrier.rs",
             "self.asks.len() == usize::from(self.local_ranks)",
             "true",
         ),
     ],
     "release without saving the record": [
-        ("node/src/master/barrier.rs", "self.save(out);", ""),
+        ("master/src/barrier.rs", "self.save(out);", ""),
     ],
     "launch before all have come": [
         (LAUNCH, "if !members.names().iter().all(|name|", "if !members.names().iter().any(|name|"),
@@ -225,13 +225,13 @@ BUGS = {
     ],
     "take an earlier launch's later release": [
         (
-            "node/src/master/restore.rs",
+            "master/src/restore.rs",
             "if theirs.progress() > ours.progress()",
             "if theirs.serial() > ours.serial()",
         ),
     ],
     "keep a release from before a launch": [
-        ("node/src/worker/epoch.rs", " || roster.launch != self.job.roster.launch {", " {"),
+        ("worker/src/epoch.rs", " || roster.launch != self.job.roster.launch {", " {"),
     ],
     "overrun the disk budget": [
         (
@@ -242,7 +242,7 @@ BUGS = {
     ],
     "believe a multicast header that was not announced": [
         (
-            "node/src/worker/receive/multicast/stream.rs",
+            "worker/src/receive/multicast/stream.rs",
             "header_digest(&block[..end]) == announcement.header_digest",
             "header_digest(&block[..end]) != [0; 16]",
         ),
@@ -255,14 +255,14 @@ BUGS = {
         ("plan/src/disk_plan/exchange.rs", "entry.place = Place::Owed)", "entry.place = Place::HandedOver)"),
     ],
     "wait for a peer for ever": [
-        ("node/src/worker/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
+        ("worker/src/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
     ],
     "leave a slow owner without help": [(SPEEDS, "awaited > JUDGED_AFTER &&", "false &&")],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
-    "never give up what is owed": [("node/src/worker/event_loop.rs", "cache.stop_owing();", "")],
-    "serve peers with no cap": [("node/src/worker/serve.rs", "self.pacer.charge(now, bytes);", "")],
+    "never give up what is owed": [("worker/src/event_loop.rs", "cache.stop_owing();", "")],
+    "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
-        ("node/src/sender/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
+        ("sender/src/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
     ],
     "take the last epoch's discards for this one's": [
         (DISCARDS, "if self.saved.lease == lease {", "if true {")
@@ -272,15 +272,15 @@ BUGS = {
     ],
     "forget the key of a sample that was discarded": [
         (
-            "node/src/worker/trainers/listing.rs",
+            "worker/src/trainers/listing.rs",
             "entry.extents.is_some() || is_discarded)",
             "entry.extents.is_some() && !is_discarded)",
         ),
     ],
     "resend what was acknowledged": [
-        ("node/src/worker/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
+        ("worker/src/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
         (
-            "node/src/worker/needs.rs",
+            "worker/src/needs.rs",
             "impl NeedsReporter",
             "fn resent(needs: Needs) -> Needs { Needs { lacks: needs.lacks, ..Needs::NO_EXCEPTIONS } }"
             "impl NeedsReporter",

@@ -1,7 +1,7 @@
 //! A corpus of terabytes that is neither stored nor indexed: a sample is hashed when it is first needed.
 
-use reshuffle_corpus::{Change, Corpus, CorpusError};
 use reshuffle_plan::{Label, SampleId};
+use reshuffle_samples::{Corpus, ReadError, Recovery};
 
 /// A sample may start at any of this many places in the random bytes.
 const OFFSETS: usize = 1 << 24;
@@ -31,18 +31,17 @@ impl Corpus for LazyCorpus {
         blake3::hash(self.bytes(0)).into()
     }
 
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         Ok(Label::of(sample, sample.to_string(), self.bytes(sample)))
     }
 
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         into.copy_from_slice(&self.bytes(label.sample)[offset as usize..][..into.len()]);
         Ok(())
     }
 
-    fn changed(&self, label: &Label) -> CorpusError {
-        let name = format!("sample {}", label.sample);
-        CorpusError::Changed { name, change: Change::Modified, corpus: "the generated corpus".into() }
+    fn changed(&self, label: &Label) -> ReadError {
+        ReadError::new(Recovery::Operator, format!("sample {} has changed; put it back", label.sample))
     }
 
     fn useful_concurrency(&self) -> usize {

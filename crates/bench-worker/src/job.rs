@@ -3,10 +3,10 @@
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::Result;
-use reshuffle_corpus::Corpus;
 use reshuffle_plan::{
     Epoch, Group, JobSpec, Membership, SEGMENTS, SampleId, Scheme, SchemeKind, SizeProfile, WorkerIx, bits,
 };
+use reshuffle_samples::Corpus;
 
 use crate::corpus::LazyCorpus;
 

@@ -4,12 +4,10 @@
 use std::{path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use reshuffle_corpus::Corpus;
-use reshuffle_node::{
-    Identity, Memory,
-    master::{Ledger, Master, MasterConfig, Record},
-    sender::{Encoder, Sender, SenderConfig},
-};
+use reshuffle_master::{Ledger, Master, MasterConfig, Record};
+use reshuffle_node::{Identity, Memory};
+use reshuffle_samples::Corpus;
+use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{
     Network, SenderThreads, operator,
     security::{Credentials, Security},

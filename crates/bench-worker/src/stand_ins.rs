@@ -11,7 +11,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_node::{HEARTBEAT, LinkId, Machine, Outbox, Time, Vitals, master::Master};
+use reshuffle_master::Master;
+use reshuffle_node::{HEARTBEAT, LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_plan::{Needs, Wanted, WorkerIx};
 use reshuffle_wire::{
     control::{ToMaster, WorkerReport},

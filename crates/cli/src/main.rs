@@ -1,24 +1,13 @@
 //! The `reshuffle` program. Each subcommand has a module in [`commands`].
 
-mod advice;
 mod bench;
 mod cluster;
 mod commands;
-mod corpus;
-mod flags;
-mod host;
-mod indexing;
-mod launch;
-mod logging;
-mod monitor;
 mod network_check;
-mod overview;
-mod palette;
-mod report;
 mod run_argument;
-mod security;
-mod settings;
-mod units;
+#[cfg(test)]
+mod settings_tests;
+mod watch;
 
 use std::ffi::OsString;
 
@@ -27,9 +16,9 @@ use clap::{
     error::{ContextKind, ErrorKind},
 };
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
+use reshuffle_launch as launch;
+use reshuffle_program::{REFUSED, host, logging, settings};
 
-/// The exit code for bad input, which restarting would not cure.
-const REFUSED: u8 = 2;
 /// The exit code for a change of membership that may last or not.
 const UNCONFIRMED: u8 = 1;
 

@@ -9,6 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
+use reshuffle_launch::MachineFolder;
+use reshuffle_program::{flags, security::SecurityFlags};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
@@ -20,7 +22,7 @@ use reshuffle_wire::{
     status::{Status, with_run},
 };
 
-use crate::{cluster::RunFolder, flags, launch::MachineFolder, security::SecurityFlags};
+use crate::cluster::RunFolder;
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);

@@ -4,7 +4,8 @@
 
 use std::{error::Error, thread, time::Instant};
 
-use reshuffle_corpus::{Corpus, CorpusError, IndexOptions, Location, index, open};
+use reshuffle_corpus::{IndexOptions, Location, index, open};
+use reshuffle_samples::{Corpus, ReadError};
 
 const MOST_READS: u32 = 2_000_000;
 
@@ -42,7 +43,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn read(corpus: &dyn Corpus, samples: &[u32]) -> Result<u64, CorpusError> {
+fn read(corpus: &dyn Corpus, samples: &[u32]) -> Result<u64, ReadError> {
     let mut buffer = Vec::new();
     let mut read_one = |sample| {
         let label = corpus.label(sample)?;

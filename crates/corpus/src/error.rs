@@ -7,6 +7,7 @@ use std::{
 };
 
 use reshuffle_plan::SampleId;
+use reshuffle_samples::{ReadError, Recovery};
 
 use crate::{Rules, key::printable};
 
@@ -147,6 +148,18 @@ impl CorpusError {
 
     pub(crate) fn writing(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Write { path: path.to_owned(), cause }
+    }
+}
+
+impl From<CorpusError> for ReadError {
+    fn from(error: CorpusError) -> Self {
+        let recovery = match &error {
+            error if error.is_transient() => Recovery::Retry,
+            error if error.can_be_undone() => Recovery::Operator,
+            CorpusError::BadManifest { .. } => Recovery::NewManifest,
+            _ => Recovery::Impossible,
+        };
+        Self::new(recovery, error.to_string())
     }
 }
 

@@ -42,8 +42,7 @@ pub use location::{Location, default_manifest_path, default_staging_root, stagin
 pub use manifest::Manifest;
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
-pub use reader::{Corpus, RemoteCorpus, open};
+pub use reader::open;
 pub use selection::{Format, Rules, Selection, TokenWindow};
-pub use source::Reads;
 pub use staging::stage;
 pub use synthetic::Synthetic;

@@ -3,37 +3,16 @@
 use std::{fs, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use reshuffle_plan::{Label, SampleId};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus};
 
 use crate::{
     Change, CorpusError, Location, Manifest, Synthetic,
     error::shown,
     manifest::{Entry, Files, Origin, StagedFile},
     progress::ProgressMeter,
-    source::{self, File, Part, Reads, RemoteSource, Source, Stamp, Storage},
+    source::{self, File, Part, Source, Stamp, Storage},
     staging::{StagingFolder, restore},
 };
-
-/// What a sender needs of a corpus.
-pub trait Corpus: Send + Sync {
-    /// Covers every key, size and hash.
-    fn digest(&self) -> [u8; 32];
-
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError>;
-
-    /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError>;
-
-    /// Reports that a sample failed its hash. Returns the error, which names the file or object.
-    fn changed(&self, label: &Label) -> CorpusError;
-
-    /// How many threads are worth keeping in [`read_at`](Self::read_at).
-    fn useful_concurrency(&self) -> usize;
-
-    /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
-    fn remote(&self) -> Option<RemoteCorpus<'_>> {
-        None
-    }
-}
 
 /// For a disk of this machine.
 const LOCAL_CONCURRENCY: usize = 4;
@@ -108,15 +87,14 @@ impl FileCorpus {
     }
 }
 
-pub struct RemoteCorpus<'a> {
-    corpus: &'a FileCorpus,
-    source: &'a dyn RemoteSource,
-}
-
-impl RemoteCorpus<'_> {
-    /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
-    pub fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
-        self.source.read_ahead(samples.iter().map(|&sample| self.corpus.find(sample)).collect(), done);
+impl RemoteCorpus for FileCorpus {
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        let source =
+            self.source.remote().expect("only a corpus with a remote source is handed out as remote");
+        source.read_ahead(
+            samples.iter().map(|&sample| self.find(sample)).collect(),
+            Box::new(|reads| done(reads.into_iter().map(|read| Ok(read?)).collect())),
+        );
     }
 }
 
@@ -125,41 +103,41 @@ impl Corpus for FileCorpus {
         self.manifest.digest()
     }
 
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
-        self.manifest.label(sample)
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
+        Ok(self.manifest.label(sample)?)
     }
 
     /// Only the label's id is trusted.
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         let (file, range) = self.find(label.sample)?;
         check_range(label.sample, range.end - range.start, offset, into.len())?;
         match self.files.staged_file(&file.path) {
-            Some(staged) => self.read_staged(staged, range.start + offset, into),
-            None => self.source.read_at(&file, range.start + offset, into).map(drop),
+            Some(staged) => self.read_staged(staged, range.start + offset, into)?,
+            None => _ = self.source.read_at(&file, range.start + offset, into)?,
         }
+        Ok(())
     }
 
     /// Names the file, since that is what has to be put back, and not the sample inside a shard. A damaged
     /// staged copy is deleted, so that the next read makes it again.
-    fn changed(&self, label: &Label) -> CorpusError {
+    fn changed(&self, label: &Label) -> ReadError {
         let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
         let path = place.and_then(|place| label.key.get(..place.path_bytes)).unwrap_or(&label.key);
         let Some(staged) = self.files.staged_file(path) else {
-            return self.source.changed(path, Change::Modified);
+            return self.source.changed(path, Change::Modified).into();
         };
         let copy = self.staging.path_of(&staged.copy);
         _ = fs::remove_file(&copy);
         let problem = format!("is damaged, and is being staged again from {}", self.source.name(path));
-        CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often")
+        CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often").into()
     }
 
     fn useful_concurrency(&self) -> usize {
         if self.is_all_staged() { LOCAL_CONCURRENCY } else { self.source.useful_concurrency() }
     }
 
-    fn remote(&self) -> Option<RemoteCorpus<'_>> {
-        let source = self.source.remote().filter(|_| self.files.staged.is_empty())?;
-        Some(RemoteCorpus { corpus: self, source })
+    fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        (self.source.remote().is_some() && self.files.staged.is_empty()).then_some(self)
     }
 }
 
@@ -173,11 +151,11 @@ impl Corpus for SyntheticCorpus {
         self.manifest.digest()
     }
 
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
-        self.manifest.label(sample)
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
+        Ok(self.manifest.label(sample)?)
     }
 
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         let number = Synthetic::number(&label.key).ok_or_else(|| self.changed(label))?;
         check_range(label.sample, label.size, offset, into.len())?;
         self.synthetic.fill(number, offset, into);
@@ -185,8 +163,8 @@ impl Corpus for SyntheticCorpus {
     }
 
     /// Generated bytes cannot change, so the manifest is at fault.
-    fn changed(&self, label: &Label) -> CorpusError {
-        self.manifest.damaged_at(label.sample)
+    fn changed(&self, label: &Label) -> ReadError {
+        self.manifest.damaged_at(label.sample).into()
     }
 
     fn useful_concurrency(&self) -> usize {

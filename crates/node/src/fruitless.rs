@@ -7,7 +7,7 @@ const PASSED_OVER_FOR: u64 = 32;
 
 /// The asker's count of requests when this sender last answered one with nothing.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fruitless(Option<u64>);
+pub struct Fruitless(Option<u64>);
 
 impl Fruitless {
     pub fn at(requests: u64) -> Self {

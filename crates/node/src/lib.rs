@@ -1,21 +1,18 @@
-//! The four kinds of node, each a [`Machine`]: messages and the time go in, messages come out. The same
-//! code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
+//! What master, sender, relay and worker share. Each is a [`Machine`]: messages and the time go in, messages come
+//! out. The same code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
 
-mod fruitless;
-mod listener;
-mod machine;
-pub mod master;
-mod master_link;
+pub mod fan_out;
+pub mod fruitless;
+pub mod listener;
+pub mod machine;
+pub mod master_link;
 mod memory;
-mod names;
-mod needs_pages;
-mod pacer;
-pub mod relay;
-mod relay_links;
-pub mod sender;
+pub mod names;
+pub mod needs_pages;
+pub mod pacer;
+pub mod relay_links;
 mod vitals;
-mod window_estimator;
-pub mod worker;
+pub mod window_estimator;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Time};
 pub use master_link::HEARTBEAT;

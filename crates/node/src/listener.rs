@@ -4,7 +4,7 @@ use reshuffle_wire::{message, peer::Listening};
 
 use crate::{LinkId, Outbox};
 
-pub(crate) struct Listener {
+pub struct Listener {
     link: LinkId,
     /// Absent until it is open.
     address: Option<String>,

@@ -140,13 +140,13 @@ impl Outbox {
         self.dial(Role::Master, address)
     }
 
-    pub(crate) fn listen(&mut self) -> LinkId {
+    pub fn listen(&mut self) -> LinkId {
         let link = self.new_link();
         self.actions.push(Action::Listen(link));
         link
     }
 
-    pub(crate) fn open_multicast(&mut self, socket: MulticastSocket) -> LinkId {
+    pub fn open_multicast(&mut self, socket: MulticastSocket) -> LinkId {
         let link = self.new_link();
         self.actions.push(Action::OpenMulticast { link, socket });
         link
@@ -166,7 +166,7 @@ impl Outbox {
         bytes
     }
 
-    pub(crate) fn send_parts(&mut self, link: LinkId, head: Bytes, tail: impl IntoIterator<Item = Bytes>) {
+    pub fn send_parts(&mut self, link: LinkId, head: Bytes, tail: impl IntoIterator<Item = Bytes>) {
         self.actions.push(Action::Send { link, head, tail: tail.into_iter().collect() });
     }
 
@@ -179,6 +179,6 @@ impl Outbox {
     }
 }
 
-pub(crate) const fn ms(milliseconds: u64) -> Duration {
+pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }

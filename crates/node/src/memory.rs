@@ -8,7 +8,7 @@ pub struct Memory {
 
 impl Memory {
     /// On failure, what follows the node's name in a line with the cause and the remedy.
-    pub(crate) fn admit(self, needed_bytes: u64) -> Result<(), String> {
+    pub fn admit(self, needed_bytes: u64) -> Result<(), String> {
         if needed_bytes <= self.bytes {
             return Ok(());
         }

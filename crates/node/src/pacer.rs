@@ -8,7 +8,7 @@ use crate::{Time, machine::ms};
 const CATCH_UP: Duration = ms(10);
 
 #[derive(Default)]
-pub(crate) struct Pacer {
+pub struct Pacer {
     pub bits_per_second: Option<u64>,
     free_at: Time,
 }

@@ -32,7 +32,7 @@ const MAX_RELAYS: usize = 256;
 
 /// `S` is what the owner keeps for each link. It starts afresh with every connection, and is handed back
 /// by [`Self::take_lost`] when that ends, however it ends.
-pub(crate) struct RelayLinks<S> {
+pub struct RelayLinks<S> {
     relays: Vec<Relay<S>>,
     /// Relays that are no longer listed, with when to hang up. They are heard, but never waited for or dialled.
     overheard: Vec<(Time, Relay<S>)>,
@@ -57,7 +57,7 @@ enum Connection<S> {
     Up(RelayLink<S>),
 }
 
-pub(crate) struct RelayLink<S> {
+pub struct RelayLink<S> {
     pub id: LinkId,
     pub state: S,
     phase: Phase,

@@ -23,7 +23,7 @@ pub struct Follower {
 
 impl Follower {
     /// The node's own problem goes before one with its master.
-    pub(crate) fn with_problem(self, problem: Option<String>) -> Self {
+    pub fn with_problem(self, problem: Option<String>) -> Self {
         Self { problem: problem.or(self.problem), ..self }
     }
 }

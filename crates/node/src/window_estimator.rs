@@ -9,7 +9,7 @@ const LONGEST_ROUND_TRIP: Duration = ms(1000);
 
 /// Measures a path's bandwidth-delay product: the bytes that it confirms in one round trip.
 #[derive(Default)]
-pub(crate) struct WindowEstimator {
+pub struct WindowEstimator {
     /// The shortest seen, since longer ones include the queue that we made ourselves.
     round_trip: Option<Duration>,
     /// The confirmations of the last round trip, and their sum.

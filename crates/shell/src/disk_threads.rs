@@ -8,8 +8,8 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::Waker;
-use reshuffle_node::worker::{DiskPool, Done, Task};
 use reshuffle_store::Disk;
+use reshuffle_worker::{DiskPool, Done, Task};
 
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
 /// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].

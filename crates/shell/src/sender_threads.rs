@@ -8,7 +8,7 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::Waker;
-use reshuffle_node::sender::{Batch, Encoder, PlanTask, Task, TaskPool};
+use reshuffle_sender::{Batch, Encoder, PlanTask, Task, TaskPool};
 
 /// At 100 ms a request, this keeps 5 Gbit/s coming from an object store.
 const LEAD_BYTES: u64 = 64 << 20;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::master::Record;
+use reshuffle_master::Record;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{

@@ -11,12 +11,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_corpus::{Change, Corpus, CorpusError};
-use reshuffle_node::{
-    LinkId, Machine, Outbox, Time,
-    sender::{Encoder, Sender, SenderConfig, Task, TaskPool},
-};
+use reshuffle_node::{LinkId, Machine, Outbox, Time};
 use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_samples::{Corpus, ReadError, Recovery};
+use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 
 use crate::random::Random;
 
@@ -82,9 +80,9 @@ impl MemoryCorpus {
         self.fail_every.store(reads, Relaxed);
     }
 
-    fn attempt(&self) -> Result<(), CorpusError> {
+    fn attempt(&self) -> Result<(), ReadError> {
         match self.reads.fetch_add(1, Relaxed).checked_rem(self.fail_every.load(Relaxed)) {
-            Some(0) => Err(CorpusError::Unavailable { name: "the corpus".into(), cause: "an outage".into() }),
+            Some(0) => Err(ReadError::new(Recovery::Retry, "cannot read the corpus for now: an outage")),
             _ => Ok(()),
         }
     }
@@ -95,21 +93,20 @@ impl Corpus for MemoryCorpus {
         Self::DIGEST
     }
 
-    fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         self.attempt()?;
-        let unknown = || CorpusError::OutOfRange { sample, part: "label".into() };
+        let unknown = || ReadError::new(Recovery::Impossible, format!("sample {sample} has no label"));
         self.labels.get(sample as usize).cloned().ok_or_else(unknown)
     }
 
-    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         self.attempt()?;
         into.copy_from_slice(&self.content(label.sample)[offset as usize..][..into.len()]);
         Ok(())
     }
 
-    fn changed(&self, label: &Label) -> CorpusError {
-        let name = format!("s{}", label.sample);
-        CorpusError::Changed { name, change: Change::Modified, corpus: "in memory".into() }
+    fn changed(&self, label: &Label) -> ReadError {
+        ReadError::new(Recovery::Operator, format!("sample {} has changed; put it back", label.sample))
     }
 
     fn useful_concurrency(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use reshuffle_node::master::{Ledger, Record};
+use reshuffle_master::{Ledger, Record};
 use reshuffle_wire::control::{JobState, Release, Term};
 
 use crate::random::Random;

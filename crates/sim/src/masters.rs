@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use reshuffle_node::{Vitals, master::Master};
+use reshuffle_master::Master;
+use reshuffle_node::Vitals;
 use reshuffle_wire::{
     control::{FromMaster, Order, ToMaster},
     message::{self, LENGTH_BYTES},
@@ -48,7 +49,7 @@ impl World {
             && self.processes.get(&host).is_some_and(|it| self.now >= it.paused_until)
     }
 
-    /// As a [`Standby`](reshuffle_node::master::Standby) does, that has no copy of the record.
+    /// As a [`Standby`](reshuffle_master::Standby) does, that has no copy of the record.
     pub fn answer_as_standby(&mut self, end: End, packet: Packet) {
         let Packet::Message(body) = packet else { return };
         if let Ok(ToMaster::AskStanding { .. }) = message::decode(&body) {

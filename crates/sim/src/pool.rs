@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::worker::{DiskPool, Done, Task};
+use reshuffle_worker::{DiskPool, Done, Task};
 
 use crate::random::Random;
 

@@ -5,19 +5,17 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::{
-    Exit, Follower, Identity, Machine, Memory, Vitals,
-    master::{MasterConfig, Sealer},
-    relay::{Relay, RelayConfig},
-    sender::SenderConfig,
-    worker::{DiskPool, TrainerFiles, Worker, WorkerConfig},
-};
+use reshuffle_master::{MasterConfig, Sealer};
+use reshuffle_node::{Exit, Follower, Identity, Machine, Memory, Vitals};
 use reshuffle_plan::DiskLimit;
+use reshuffle_relay::{Relay, RelayConfig};
+use reshuffle_sender::SenderConfig;
 use reshuffle_store::{OpenError, Snapshot};
 use reshuffle_wire::{
     control::ToMaster,
     local::{LocalRank, NO_LEASE},
 };
+use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
 
 use crate::{
     clients::{Folder, Operator, Trainer, TrainerConfig},

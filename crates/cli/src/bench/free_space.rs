@@ -4,8 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail};
-
-use crate::{flags::NodeFlags, host::free_bytes, units::show_bytes};
+use reshuffle_program::{flags::NodeFlags, host::free_bytes, units::show_bytes};
 
 /// The space for a worker's folder, small files and log. Without it the worker would wait, and never be heard
 /// from.

@@ -14,6 +14,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Location;
+use reshuffle_monitor::overview::Steady;
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    flags::{JobFlags, NodeFlags},
+    indexing::progress_bar,
+    units::show_bytes,
+};
 use reshuffle_wire::status::{EpochFigures, Status};
 use serde::Serialize;
 
@@ -22,14 +29,7 @@ use self::{
     trainer::Checksum,
     usage::{FolderPeak, Usage},
 };
-use crate::{
-    cluster::Cluster,
-    corpus::CorpusSpec,
-    flags::{JobFlags, NodeFlags},
-    indexing::progress_bar,
-    overview::Steady,
-    units::show_bytes,
-};
+use crate::cluster::Cluster;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 

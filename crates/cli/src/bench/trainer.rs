@@ -12,8 +12,7 @@ use anyhow::{Result, ensure};
 use reshuffle_client::Worker;
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::Epoch;
-
-use crate::host::random;
+use reshuffle_program::host::random;
 
 /// A trainer that is ahead of its time sleeps, and discards what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);

@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
+use reshuffle_program::{host::file_lengths, process::NodeEntry};
 use serde::Serialize;
-
-use crate::{cluster::NodeEntry, host::file_lengths};
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Usage {

@@ -12,12 +12,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_node::worker::JobRecord;
 use reshuffle_plan::SchemeKind;
+use reshuffle_program::{corpus::CorpusSpec, host, indexing, logging};
 use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
 use reshuffle_store::FolderDisk;
-
-use crate::{corpus::CorpusSpec, host, indexing, logging};
+use reshuffle_worker::JobRecord;
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";

@@ -2,7 +2,6 @@
 
 mod folder;
 mod masters;
-mod process;
 mod shared_disk;
 
 use std::{
@@ -21,8 +20,17 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
-use reshuffle_node::worker::JobRecord;
+use reshuffle_monitor::announce_when_blocked;
 use reshuffle_plan::{Membership, SchemeKind};
+use reshuffle_program::{
+    advice::Adviser,
+    corpus::CorpusSpec,
+    flags::{JobFlags, NodeFlags, Transport},
+    host::{self, path_text},
+    indexing, logging,
+    process::{NodeEntry, Process},
+    settings,
+};
 use reshuffle_shell::{
     operator::{self, OperatorError},
     security::Security,
@@ -33,25 +41,14 @@ use reshuffle_wire::{
     control::ToMaster,
     status::{Presence, Status},
 };
+use reshuffle_worker::JobRecord;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-pub use self::{
-    folder::RunFolder,
-    masters::claim_port,
-    process::{NodeEntry, Process},
-};
-use crate::{
-    advice::Adviser,
-    corpus::CorpusSpec,
-    flags::{JobFlags, NodeFlags, Transport},
-    host::{self, path_text},
-    indexing, logging, settings,
-};
+pub use self::folder::RunFolder;
 
 /// The version of `cluster.json`. It rises when a field is removed or changes its meaning.
 const DESCRIPTION_VERSION: u64 = 1;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
-const ASK_IF_BLOCKED_EVERY: Duration = Duration::from_secs(2);
 const ASK_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Cluster {
@@ -218,7 +215,7 @@ impl Cluster {
         for sender in 0..nodes.senders {
             self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
         }
-        let disk = crate::flags::to_args([
+        let disk = reshuffle_program::flags::to_args([
             ("--disk", nodes.disk.map(|bytes| bytes.to_string())),
             ("--trust-hashes-for", nodes.trust_hashes_for.map(|time| time.as_secs_f64().to_string())),
         ]);
@@ -322,24 +319,6 @@ impl Cluster {
             .and_then(|_| fs::rename(&next, &path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
-}
-
-/// Says when the job comes to wait for somebody to act, and when it goes on. A thread does the asking, since a
-/// master may be slow to answer. `run` is how an operator's command would name the job.
-pub fn announce_when_blocked(masters: Vec<String>, security: Security, run: String) {
-    let mut told = None;
-    thread::spawn(move || {
-        loop {
-            thread::sleep(ASK_IF_BLOCKED_EVERY);
-            let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);
-            let Some(next) = status.ok().and_then(|status| status.with_run(&run).next) else { continue };
-            if next.blocked != told {
-                told = next.blocked;
-                let line = told.as_ref().map(|why| format!("the job waits: {why}"));
-                logging::notice(line.as_deref().unwrap_or("the job goes on"));
-            }
-        }
-    });
 }
 
 /// How many workers the folder's `cluster.json` lists, if it has a readable one. Fails if another version of

@@ -1,12 +1,13 @@
 //! A cluster's workers share one file system, which may be too small for the saving that is forecast.
 
-use super::Cluster;
-use crate::{
+use reshuffle_program::{
     flags::{JobFlags, NodeFlags},
     host::{file_lengths, free_bytes},
     logging,
     units::show_bytes,
 };
+
+use super::Cluster;
 
 /// What a worker's bookkeeping may add to its budget.
 const BYTES_A_SAMPLE: u64 = 128;

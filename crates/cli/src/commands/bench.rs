@@ -5,13 +5,13 @@ use std::{
 };
 
 use anyhow::Result;
-
-use crate::{
-    bench::{self, Training},
+use reshuffle_monitor::overview::write_epochs;
+use reshuffle_program::{
     flags::{CorpusFlags, JobFlags, NodeFlags},
-    overview::write_epochs,
     units::{self, show_bytes},
 };
+
+use crate::bench::{self, Training};
 
 #[derive(clap::Args)]
 pub struct Args {

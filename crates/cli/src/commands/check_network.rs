@@ -6,16 +6,12 @@ use std::{
 use anyhow::{Result, bail};
 use ipnet::Ipv4Net;
 use reshuffle_multicast::groups::Groups;
+use reshuffle_program::{flags, host, security::SecurityFlags, units};
 use reshuffle_wire::access::Role;
 
-use crate::{
-    flags, host,
-    network_check::{
-        sender::{self, MIN_MTU},
-        worker,
-    },
-    security::SecurityFlags,
-    units,
+use crate::network_check::{
+    sender::{self, MIN_MTU},
+    worker,
 };
 
 const PROBLEMS_FOUND: u8 = 1;
@@ -79,7 +75,7 @@ pub fn run(mut args: Args) -> Result<()> {
         None => as_sender(args)?,
     };
     if problems > 0 {
-        crate::host::exit(PROBLEMS_FOUND);
+        reshuffle_program::host::exit(PROBLEMS_FOUND);
     }
     Ok(())
 }

@@ -7,13 +7,13 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use reshuffle_corpus::{Location, Selection, Synthetic};
 use reshuffle_plan::SchemeKind;
-
-use crate::{
-    bench::{self, Training},
+use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     units::{show_bytes, show_rate},
 };
+
+use crate::bench::{self, Training};
 
 const CORPUS: Synthetic = Synthetic { samples: 4800, mean_bytes: 20_000, sigma: 0.0, seed: 0 };
 const SETTINGS: [&str; 5] = ["demo", "--workers", "24", "--rate", "240Mbit"];

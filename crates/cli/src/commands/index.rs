@@ -5,8 +5,7 @@ use std::{
 
 use anyhow::Result;
 use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
-
-use crate::{
+use reshuffle_program::{
     corpus::{SelectionFlags, describe_validation},
     flags, indexing,
     units::show_bytes,

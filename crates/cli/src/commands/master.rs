@@ -8,11 +8,16 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
-use reshuffle_node::{
-    Exit, Time,
-    master::{Ledger, Master, MasterConfig, Standby},
-};
+use reshuffle_master::{Ledger, Master, MasterConfig, Standby};
+use reshuffle_node::{Exit, Time};
 use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_program::{
+    advice::{Advice, Adviser},
+    flags::{self, EtcdFlag, JobFlags, MetricsFlag},
+    host::{self, retry_while_disk_is_full},
+    indexing,
+    security::SecurityFlags,
+};
 use reshuffle_shell::{
     Network,
     ledger::{
@@ -23,15 +28,6 @@ use reshuffle_shell::{
 use reshuffle_wire::{access::Role, control::LaunchId};
 
 use super::{master_callers::is_called_by, master_guess::Guess, node};
-use crate::{
-    advice::{Advice, Adviser},
-    flags,
-    flags::{EtcdFlag, JobFlags, MetricsFlag},
-    host,
-    host::retry_while_disk_is_full,
-    indexing,
-    security::SecurityFlags,
-};
 
 const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -76,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = host::retry_while_disk_is_full(|| Ok(FileLedger::lock(&args.dir)?))?;
-    args.metrics.serve("master", &args.name, &network)?;
+    reshuffle_monitor::endpoint::serve(&args.metrics, "master", &args.name, &network)?;
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let (corpus, manifest_path) = args.corpus.resolve()?;
 

@@ -7,14 +7,11 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use reshuffle_node::{
-    Exit,
-    master::{Ledger, Master, MasterConfig, Record},
-};
+use reshuffle_master::{Ledger, Master, MasterConfig, Record};
+use reshuffle_node::Exit;
 use reshuffle_plan::{JobSpec, SchemeKind};
+use reshuffle_program::{corpus::CorpusSpec, host, indexing};
 use reshuffle_shell::ledger::FileLedger;
-
-use crate::{corpus::CorpusSpec, host, indexing};
 
 /// A file may be put back. But the corpus may also be another for good, so it is listed only now and then.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);

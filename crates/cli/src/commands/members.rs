@@ -1,9 +1,10 @@
 use std::io::{Write, stdout};
 
 use anyhow::{Result, bail};
+use reshuffle_program::flags;
 use reshuffle_wire::control::ToMaster;
 
-use crate::{flags, run_argument::RunArgument};
+use crate::run_argument::RunArgument;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,15 +5,14 @@ use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf};
 use anyhow::{Result, anyhow};
 use reshuffle_corpus::Location;
 use reshuffle_node::{Identity, Machine};
-use reshuffle_shell::{Network, security::SecurityError};
-use reshuffle_wire::access::Role;
-
-use crate::{
+use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
     flags::{self, MetricsFlag},
     host, logging,
     security::SecurityFlags,
 };
+use reshuffle_shell::{Network, security::SecurityError};
+use reshuffle_wire::access::Role;
 
 /// The flags of every node but the master.
 #[derive(clap::Args)]
@@ -47,7 +46,7 @@ impl FollowerFlags {
         for master in &self.masters {
             network.security().permit_later(master)?;
         }
-        self.metrics.serve(role.name(), &identity.name, &network)?;
+        reshuffle_monitor::endpoint::serve(&self.metrics, role.name(), &identity.name, &network)?;
         Ok((identity, network, self.masters))
     }
 }

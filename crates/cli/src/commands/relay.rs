@@ -1,9 +1,9 @@
 use anyhow::{Result, bail};
-use reshuffle_node::relay::{Relay, RelayConfig};
+use reshuffle_program::{flags, host};
+use reshuffle_relay::{Relay, RelayConfig};
 use reshuffle_wire::access::Role;
 
 use super::node;
-use crate::{flags, host};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,8 +5,9 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use reshuffle_folder::write_output;
+use reshuffle_monitor::report;
 
-use crate::{report, run_argument::RunArgument};
+use crate::run_argument::RunArgument;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,8 +1,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-
-use crate::launch::{Launch, LaunchFlags};
+use reshuffle_launch::{Launch, LaunchFlags};
 
 /// Returns the command's exit code.
 pub fn run(args: LaunchFlags) -> Result<u8> {

@@ -8,7 +8,8 @@ use std::{
 
 use anyhow::{Error, Result, anyhow};
 use reshuffle_corpus::{CorpusError, Manifest, default_staging_root};
-use reshuffle_node::sender::{Encoder, Sender, SenderConfig};
+use reshuffle_program::{corpus::CorpusSpec, flags, host, indexing};
+use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads, operator, security::Security};
 use reshuffle_wire::{
     access::Role,
@@ -16,7 +17,6 @@ use reshuffle_wire::{
 };
 
 use super::node;
-use crate::{corpus::CorpusSpec, flags, host, indexing};
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(3);

@@ -6,8 +6,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest};
+use reshuffle_program::flags;
 
-use crate::{flags, run_argument::RunArgument};
+use crate::run_argument::RunArgument;
 
 #[derive(clap::Args)]
 pub struct Args {

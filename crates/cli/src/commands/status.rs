@@ -4,13 +4,10 @@ use std::{
 };
 
 use anyhow::Result;
+use reshuffle_monitor::overview::View;
+use reshuffle_program::{logging, units};
 
-use crate::{
-    logging,
-    overview::{self, View},
-    run_argument::RunArgument,
-    units,
-};
+use crate::run_argument::RunArgument;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,7 +29,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     if args.watch {
-        return overview::watch(&args.run, args.every, args.json, args.all);
+        return crate::watch::watch(&args.run, args.every, args.json, args.all);
     }
     let status = args.run.status()?;
     if status.next.is_none() && args.run.has_outlived(&status)? {

@@ -2,14 +2,14 @@ use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::Result;
 use reshuffle_corpus::Location;
-
-use crate::{
-    cluster::Cluster,
+use reshuffle_program::{
     corpus::SelectionFlags,
     flags::{self, JobFlags, NodeFlags},
     logging,
     units::show_bytes,
 };
+
+use crate::cluster::Cluster;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_folder::no_follow;
-use reshuffle_node::worker::{TrainerFiles, Worker, WorkerConfig};
+use reshuffle_program::{
+    flags::{self, DiskFlags},
+    host::{self, retry_while_disk_is_full},
+};
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
 use reshuffle_wire::{
@@ -18,13 +21,10 @@ use reshuffle_wire::{
     control::LaunchId,
     local::{Lease, NO_LEASE},
 };
+use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
-use crate::{
-    flags::{self, DiskFlags},
-    host::{self, retry_while_disk_is_full},
-};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -60,7 +60,10 @@ impl<M: Machine> Machine for Watched<M> {
             if let Some(path) = self.vanished() {
                 tracing::warn!("{} was deleted or replaced; starting afresh", path.display());
                 thread::sleep(SETTLE_FOR);
-                out.fail(format!("cannot start afresh: {}; restart this worker", crate::host::restart()));
+                out.fail(format!(
+                    "cannot start afresh: {}; restart this worker",
+                    reshuffle_program::host::restart()
+                ));
             }
         }
         self.worker.poll(now, out)

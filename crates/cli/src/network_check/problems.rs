@@ -1,7 +1,8 @@
 //! From the figures to what is wrong, why it may be so, and what to do.
 
+use reshuffle_program::units::{show_bytes, show_rate};
+
 use super::report::{Measurements, Problem, ProblemKind, WorkerFigures};
-use crate::units::{show_bytes, show_rate};
 
 /// Repair makes up for this much at a few percent of the link.
 const TOLERABLE_LOSS: f64 = 0.02;

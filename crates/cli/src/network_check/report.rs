@@ -3,9 +3,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use reshuffle_program::units::{show_bytes, show_rate};
 use serde::Serialize;
-
-use crate::units::{show_bytes, show_rate};
 
 #[derive(Serialize)]
 pub struct Report {

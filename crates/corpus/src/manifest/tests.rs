@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use proptest::prelude::*;
 use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_samples::Recovery;
 
 use super::{format::*, *};
 use crate::{
@@ -88,11 +89,17 @@ fn a_forged_manifest_reads_nothing_outside_the_corpus() {
     };
     read("fine", 4, 0).unwrap();
     for key in ["../secret", "sub/../../secret", secret.to_str().unwrap(), "", "fine\0"] {
-        assert!(matches!(read(key, key.len(), 0), Err(CorpusError::BadManifest { .. })), "{key}");
+        assert!(
+            matches!(read(key, key.len(), 0), Err(error) if error.recovery == Recovery::NewManifest),
+            "{key}"
+        );
     }
     for (key, path_bytes, offset) in [("..x/y", 2, 0), ("..#0", 2, 0), ("fine", 99, 0), ("fine", 4, u64::MAX)]
     {
-        assert!(matches!(read(key, path_bytes, offset), Err(CorpusError::BadManifest { .. })), "{key}");
+        assert!(
+            matches!(read(key, path_bytes, offset), Err(error) if error.recovery == Recovery::NewManifest),
+            "{key}"
+        );
     }
 }
 

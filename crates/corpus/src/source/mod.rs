@@ -5,7 +5,7 @@ mod interface;
 mod objects;
 
 pub use folder::open_without_blocking;
-pub use interface::{File, Part, Reads, RemoteSource, Source, Stamp};
+pub use interface::{File, Part, Source, Stamp};
 
 use crate::{CorpusError, Location, Synthetic};
 

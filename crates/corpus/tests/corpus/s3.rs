@@ -2,7 +2,8 @@
 
 use std::{fs, sync::mpsc, thread, time::Duration};
 
-use reshuffle_corpus::{Corpus, IndexProgress, IndexStage, Reads, index};
+use reshuffle_corpus::{IndexProgress, IndexStage, index};
+use reshuffle_samples::{Corpus, Reads};
 use reshuffle_test_s3::{ACCESS_KEY, CROWD, Fault};
 
 use crate::support::*;

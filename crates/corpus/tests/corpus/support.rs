@@ -9,10 +9,9 @@ use std::{
     sync::Mutex,
 };
 
-use reshuffle_corpus::{
-    Corpus, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Selection,
-};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Selection};
 use reshuffle_plan::Label;
+use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_test_s3::{Fault, S3Server};
 
 /// Contents by key.
@@ -124,7 +123,7 @@ pub fn labels(manifest: &Manifest) -> Vec<Label> {
     (0..manifest.sizes().samples()).map(|sample| manifest.label(sample).unwrap()).collect()
 }
 
-pub fn read(corpus: &dyn Corpus, label: &Label) -> Result<Vec<u8>, CorpusError> {
+pub fn read(corpus: &dyn Corpus, label: &Label) -> Result<Vec<u8>, ReadError> {
     let mut bytes = vec![0xaa; label.size as usize];
     corpus.read_at(label, 0, &mut bytes).map(|()| bytes)
 }
@@ -170,8 +169,8 @@ pub fn keys(samples: &Samples) -> Vec<&str> {
 
 /// The error must be lasting, one line, end in a remedy, and hold all of `words`.
 #[track_caller]
-pub fn assert_refused<T>(result: Result<T, CorpusError>, words: &[impl AsRef<str> + Debug]) {
-    let Err(error) = result else { panic!("expected an error with {words:?}") };
+pub fn assert_refused<T>(result: Result<T, impl Into<ReadError>>, words: &[impl AsRef<str> + Debug]) {
+    let Err(error) = result.map_err(Into::into) else { panic!("expected an error with {words:?}") };
     let line = error.to_string();
     assert!(!error.is_transient() && !line.contains('\n') && line.contains("; "), "{line}");
     assert!(words.iter().all(|word| line.contains(word.as_ref())), "{line:?} lacks one of {words:?}");

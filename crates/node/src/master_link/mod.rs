@@ -12,7 +12,7 @@ use reshuffle_wire::{
     message::{self, DecodeError},
 };
 
-pub(crate) use self::search::SETTLED_AFTER;
+pub use self::search::SETTLED_AFTER;
 use self::search::Search;
 use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
@@ -29,7 +29,7 @@ const RETRY_WRONG_JOB_AFTER: Duration = ms(500);
 const OTHER_JOB: &str =
     "it runs another job; to join that one, restart this node, with an empty --dir if it has one";
 
-pub(crate) struct MasterLink {
+pub struct MasterLink {
     identity: Identity,
     addresses: Vec<String>,
     /// The index of the address to dial next.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_node::master::{Ledger, Record};
+use reshuffle_master::{Ledger, Record};
 use reshuffle_wire::frame::Incarnation;
 
 use super::{

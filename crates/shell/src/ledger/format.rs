@@ -1,6 +1,6 @@
 //! The job record as both ledgers store it: JSON, with a `version` and a `checksum` beside the record's own fields.
 
-use reshuffle_node::master::Record;
+use reshuffle_master::Record;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use twox_hash::XxHash3_64;
 

@@ -17,7 +17,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use reshuffle_folder::{create_folder, refuse_planted};
-use reshuffle_node::master::Sealer;
+use reshuffle_master::Sealer;
 use reshuffle_wire::access::Role;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,

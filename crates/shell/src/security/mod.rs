@@ -14,7 +14,7 @@ use std::{
 };
 
 use mio::net::TcpStream;
-use reshuffle_node::master::Sealer;
+use reshuffle_master::Sealer;
 use reshuffle_wire::access::{self, Forbidden, Permission, Role};
 use socket2::SockRef;
 

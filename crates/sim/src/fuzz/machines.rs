@@ -2,7 +2,8 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time, master::Master, worker::InlinePool};
+use reshuffle_master::Master;
+use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::SchemeKind;
 use reshuffle_wire::{
     frame::{Frame, frames},
@@ -10,6 +11,7 @@ use reshuffle_wire::{
     peer::Listening,
     relay::FromRelay,
 };
+use reshuffle_worker::InlinePool;
 
 use super::{Pieces, body_of, datagrams::Keys};
 use crate::{

@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use plotters::prelude::*;
 use reshuffle_forecast::{Job, MAX_SPARE_SEARCHED};
+use reshuffle_monitor::palette;
 use reshuffle_plan::SchemeKind;
 
 use super::{
     limit_period_s,
     table::{describe, show_seconds},
 };
-use crate::palette;
 
 const SIZE: (u32, u32) = (820, 520);
 const FONT: &str = "sans-serif";

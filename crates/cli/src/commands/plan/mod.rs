@@ -19,17 +19,17 @@ use reshuffle_forecast::{
     steady_forecast, warnings,
 };
 use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    flags::{self, CorpusFlags, JobFlags, Transport},
+    indexing, units,
+};
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
 use self::{
     transports::{BY_PREFERENCE, NetworkFlags},
     validation::ValidationCost,
-};
-use crate::{
-    corpus::CorpusSpec,
-    flags::{self, CorpusFlags, JobFlags, Transport},
-    indexing, units,
 };
 
 #[derive(clap::Args)]

@@ -6,12 +6,12 @@ use anyhow::Result;
 use reshuffle_forecast::{
     Bottleneck, Figures, Idle, Job, MAX_SPARE_SEARCHED, Multicast, Training, Transport,
 };
-
-use super::{Args, Choice, Row, TransportRow, limit_period_s};
-use crate::{
+use reshuffle_program::{
     flags::JobFlags,
     units::{show_bytes, show_gain, show_rate},
 };
+
+use super::{Args, Choice, Row, TransportRow, limit_period_s};
 
 pub fn describe(job: &Job) -> String {
     let (sizes, rate) = (&job.spec.sizes, show_rate(Some(job.rates.link)));

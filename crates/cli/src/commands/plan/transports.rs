@@ -1,8 +1,7 @@
 //! Which transports a network allows, and which of those to use.
 
 use reshuffle_forecast::Rates;
-
-use crate::{
+use reshuffle_program::{
     flags::{JobFlags, Transport},
     units,
 };

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use reshuffle_plan::SizeProfile;
+use reshuffle_program::units::show_bytes;
 use serde::Serialize;
 
 use super::table::show_seconds;
-use crate::units::show_bytes;
 
 #[derive(Clone, Copy, Serialize)]
 pub struct ValidationCost {

@@ -9,13 +9,11 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
+use reshuffle_program::flags;
 use reshuffle_shell::security::Security;
 use serde::de::DeserializeOwned;
 
-use crate::{
-    flags,
-    network_check::control::{ANSWER_WITHIN, Answer, Hello, Link, Order, VERSION},
-};
+use crate::network_check::control::{ANSWER_WITHIN, Answer, Hello, Link, Order, VERSION};
 
 const ACCEPT_EVERY: Duration = Duration::from_millis(10);
 

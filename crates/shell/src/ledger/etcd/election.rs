@@ -7,10 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_node::{
-    Exit,
-    master::{MasterConfig, Record},
-};
+use reshuffle_master::{MasterConfig, Record};
+use reshuffle_node::Exit;
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::control::{LaunchId, Term};
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use crossbeam_channel::{Sender, bounded};
-use reshuffle_node::master::{Ledger, Record};
+use reshuffle_master::{Ledger, Record};
 
 use crate::ledger::FileLedger;
 

@@ -17,7 +17,7 @@ mod resolver;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use reshuffle_node::master::{Ledger, Record};
+use reshuffle_master::{Ledger, Record};
 use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
 use serde_json::{Value, json};

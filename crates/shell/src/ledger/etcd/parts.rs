@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_node::master::Record;
+use reshuffle_master::Record;
 use reshuffle_plan::{Checkpoint, Epoch};
 use reshuffle_wire::{control::Release, status::JobEvent};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

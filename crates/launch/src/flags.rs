@@ -1,0 +1,113 @@
+//! The flags of `reshuffle run`.
+
+use std::{ffi::OsString, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use reshuffle_corpus::Location;
+use reshuffle_plan::JobId;
+use reshuffle_program::{
+    corpus::SelectionFlags,
+    flags::{self, DiskFlags, EtcdFlag, JobFlags, MetricsFlag},
+    security::SecurityFlags,
+    units,
+};
+use reshuffle_shell::ledger::etcd::Etcd;
+
+use super::place::PlaceFlags;
+
+#[derive(clap::Args)]
+#[command(mut_arg("transport", |flag| flag.default_value("peers")))]
+pub struct LaunchFlags {
+    /// What to run once this machine's worker is up, such as `torchrun --nproc-per-node 8 train.py`
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    pub command: Vec<OsString>,
+    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
+    #[arg(long, value_parser = flags::location())]
+    pub corpus: Location,
+    #[command(flatten)]
+    pub selection: SelectionFlags,
+    /// A manifest made by `reshuffle index`, which saves hashing the corpus [default: index it]
+    #[arg(long, value_name = "PATH")]
+    pub manifest: Option<PathBuf>,
+    /// A folder on a local disk, where the samples stay for the next launch [default: $TMPDIR/reshuffle-$UID]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// At the end, write the page of `reshuffle report` here, on the master's machine
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// If the corpus no longer gives the samples that the job began with, delete that job and train on what is there
+    // Saves clearing the folders by hand; the gain was not measured. Off, since a file that vanished would
+    // delete the job: one went on with 483 of 883 rows. Turn it on when the corpus is meant to have changed.
+    // See journal/bug-run-deleted-a-job-unasked.md.
+    #[arg(long)]
+    pub new_job: bool,
+    /// If an earlier launch of this job still runs on other machines, stop it [default: wait for it to end]
+    // Saves the wait for an earlier launch; the gain was not measured. Off, since it ends a launch that may
+    // be sound, and behind a cut both go on until that heals. Turn it on once you know that the earlier one
+    // is dead or unwanted. See journal/bug-an-earlier-launch-went-on.md.
+    #[arg(long)]
+    pub replace: bool,
+    /// How long to wait for the other machines, and for one without which the launch cannot go on
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::duration)]
+    pub launch_timeout: Duration,
+    #[command(flatten)]
+    pub place: PlaceFlags,
+    #[command(flatten, next_help_heading = "Nodes")]
+    pub disk: DiskFlags,
+    /// How many of the machines run a sender. With 0, start senders elsewhere
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub senders: u8,
+    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub relays: u8,
+    /// How many run a master. One leads and the others stand by
+    // With standbys the job outlives its master's machine: with three, the next epoch was read 4.2 s after
+    // the head lost power, at --evict-after 2s (journal/one-line-on-every-machine.md). Off, since such a
+    // launch may go on behind a cut, so a later one must rule it out or wait. Ask for more if that machine
+    // may not come back. See journal/bug-an-earlier-launch-went-on.md.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub masters: u8,
+    /// The interface for multicast and peers [default: the one over which the master is reached]
+    #[arg(long, value_name = "NAME")]
+    pub interface: Option<String>,
+    #[command(flatten)]
+    etcd: EtcdFlag,
+    /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
+    #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
+    pub etcd_job: Option<String>,
+    #[command(flatten)]
+    metrics: MetricsFlag,
+    #[command(flatten)]
+    pub job: JobFlags,
+    #[command(flatten)]
+    pub security: SecurityFlags,
+}
+
+impl LaunchFlags {
+    pub fn has_etcd(&self) -> bool {
+        self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
+    }
+
+    /// The job's name in etcd and its keys there, if the user has named it. Another job may have had that name.
+    pub fn named_in_etcd(&self) -> Result<Option<(&str, Etcd)>> {
+        let Some(name) = &self.etcd_job else { return Ok(None) };
+        Ok(Some((name, Etcd::new(self.etcd.urls()?, name).map_err(anyhow::Error::msg)?)))
+    }
+
+    /// The job's keys, under whichever name it has.
+    pub fn etcd_of(&self, job: JobId) -> Result<Etcd> {
+        let name = self.etcd_job.clone().unwrap_or_else(|| Etcd::default_name(job));
+        Etcd::new(self.etcd.urls()?, &name).map_err(anyhow::Error::msg)
+    }
+
+    /// The flags that only pass through to a master.
+    pub fn master_args(&self) -> Result<Vec<String>> {
+        let etcd = Some(self.etcd.urls()?.join(",")).filter(|urls| !urls.is_empty());
+        let flags = [
+            ("--etcd", etcd),
+            ("--etcd-job", self.etcd_job.clone()),
+            ("--metrics", self.metrics.metrics.clone()),
+        ];
+        Ok(flags::to_args(flags))
+    }
+}

@@ -1,0 +1,166 @@
+//! Which job a launch is, given what the user typed and what the machines' folders hold.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail};
+use reshuffle_corpus::Location;
+use reshuffle_plan::SchemeKind;
+use reshuffle_program::corpus::CorpusSpec;
+use reshuffle_wire::status::CorpusPaths;
+
+use super::{
+    LaunchFlags,
+    rendezvous::protocol::{EarlierJob, Job, Origin},
+};
+
+/// What the user has asked for.
+pub struct Request {
+    pub origin: Origin,
+    pub scheme: Option<SchemeKind>,
+    /// The scheme of a job that this line begins.
+    pub new_scheme: SchemeKind,
+    /// `--new-job`
+    pub accepts_changes: bool,
+}
+
+impl Origin {
+    pub fn corpus_of(paths: &CorpusPaths) -> String {
+        format!("{} {}", paths.location, paths.selection)
+    }
+}
+
+/// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
+fn as_typed(mut corpus: CorpusSpec, location: &Location) -> String {
+    if let Location::Folder(path) = location {
+        let here = env::current_dir().unwrap_or_default();
+        let shells =
+            env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == here));
+        corpus.location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
+    }
+    Origin::corpus_of(&corpus.to_record(Path::new("")))
+}
+
+impl Request {
+    pub fn of(args: &LaunchFlags) -> Self {
+        let (job, corpus) = (&args.job, args.selection.of(&args.corpus));
+        let origin = Origin {
+            seed: job.seed,
+            spare: job.spare,
+            corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
+            typed: Some(as_typed(corpus, &args.corpus)),
+        };
+        Self { origin, scheme: job.scheme, new_scheme: job.scheme(), accepts_changes: args.new_job }
+    }
+
+    /// Orders jobs by how likely it is that this line began them. Absent, and so least, if it cannot have.
+    pub fn likeness(&self, job: Job, origin: Option<&Origin>) -> Option<[bool; 3]> {
+        let (ours, theirs) = (&self.origin, origin.filter(|_| self.is_for(job, origin))?);
+        Some([theirs.typed == ours.typed, theirs.corpus == ours.corpus, job.scheme == self.new_scheme])
+    }
+
+    /// Whether this may be the line that began that job.
+    pub fn is_for(&self, job: Job, origin: Option<&Origin>) -> bool {
+        let ours = &self.origin;
+        let is_ours = |Origin { seed, spare, corpus, typed }: &Origin| {
+            // Where nothing says what was typed, a link on our path may have led anywhere.
+            let may_be_typed_alike =
+                typed.as_ref().map_or(ours.typed != ours.corpus, |_| *typed == ours.typed);
+            (*seed, *spare) == (ours.seed, ours.spare)
+                && (corpus.is_none() || *corpus == ours.corpus || may_be_typed_alike)
+        };
+        origin.is_some_and(is_ours) && self.scheme.is_none_or(|scheme| scheme == job.scheme)
+    }
+
+    /// Whether nothing that the user has typed gives that job up.
+    pub fn may_mean(&self, under: impl Fn(Option<SchemeKind>) -> Job, earlier: &EarlierJob) -> bool {
+        under(Some(earlier.job.scheme)) == earlier.job
+            || !self.accepts_changes && self.is_for(earlier.job, earlier.origin.as_ref())
+    }
+
+    /// The job that most machines hold of those that this line could mean, or else a new one. Fails where only the
+    /// user can know. `under` gives the job on the corpus as it is now, with a scheme for a line that names none.
+    pub fn identify(
+        &self,
+        under: impl Fn(Option<SchemeKind>) -> Job,
+        earlier_jobs: &[EarlierJob],
+        machines: usize,
+    ) -> Result<Job> {
+        let can_resume = |earlier: &EarlierJob| under(Some(earlier.job.scheme)) == earlier.job;
+        let mut meant: Vec<_> =
+            earlier_jobs.iter().filter(|earlier| self.may_mean(&under, earlier)).collect();
+        let most = meant.iter().map(|earlier| earlier.machines).max();
+        meant.retain(|earlier| Some(earlier.machines) == most);
+        if !meant.iter().all(|earlier| can_resume(earlier)) {
+            bail!(
+                "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
+                 give --new-job to delete that job and train on what is there; if 0.1.0 began that job, give \
+                 --corpus-rules 0.1.0"
+            );
+        }
+        meant.dedup_by_key(|earlier| earlier.job);
+        let new = under(None);
+        let (one, other) = match meant[..] {
+            [] => return Ok(new),
+            // A few machines may hold no more than a trial with other flags, and the rest be new.
+            [only] if only.job == new || only.machines >= machines.div_ceil(2) => return Ok(only.job),
+            [only] => (only.job.scheme, new.scheme),
+            [one, other, ..] => (one.job.scheme, other.job.scheme),
+        };
+        bail!(
+            "the machines' folders leave open whether this job's scheme is {one} or {other}, which shuffle \
+             differently; give the --scheme that it began with"
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{
+        JobId,
+        SchemeKind::{Lookahead, Ring},
+    };
+
+    use super::*;
+
+    fn job(version: u8, scheme: SchemeKind) -> Job {
+        Job { id: JobId([version * 10 + scheme as u8; 16]), scheme }
+    }
+
+    fn origin(corpus: Option<&str>) -> Origin {
+        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into), typed: corpus.map(Into::into) }
+    }
+
+    /// On version 1 of the corpus `c`, with four machines, and lookahead by default.
+    fn identify(accepts_changes: bool, held: &[(Job, Option<&str>, usize)]) -> Result<Job, String> {
+        let earlier = |&(job, corpus, machines)| EarlierJob { job, origin: Some(origin(corpus)), machines };
+        let request =
+            Request { origin: origin(Some("c")), scheme: None, new_scheme: Lookahead, accepts_changes };
+        let under = |scheme: Option<_>| job(1, scheme.unwrap_or(Lookahead));
+        request.identify(under, &Vec::from_iter(held.iter().map(earlier)), 4).map_err(|it| it.to_string())
+    }
+
+    #[test]
+    fn most_machines_decide_the_scheme_and_a_tie_or_a_lone_trial_is_refused() {
+        let (ring, lookahead, c) = (job(1, Ring), job(1, Lookahead), Some("c"));
+        assert_eq!(identify(false, &[(ring, c, 1), (lookahead, c, 2)]), Ok(lookahead));
+        assert_eq!(identify(false, &[(ring, c, 2), (lookahead, c, 1)]), Ok(ring));
+        assert_eq!(identify(false, &[(lookahead, c, 1)]), Ok(lookahead));
+        assert!(identify(false, &[(ring, c, 2), (lookahead, c, 2)]).unwrap_err().contains("--scheme"));
+        assert!(identify(false, &[(ring, c, 1)]).unwrap_err().contains("--scheme"));
+    }
+
+    #[test]
+    fn a_job_on_the_corpus_as_it_was_gives_way_only_to_the_user_or_to_more_machines() {
+        let (old, new, c) = (job(0, Lookahead), job(1, Lookahead), Some("c"));
+        for corpus in [c, None] {
+            assert!(identify(false, &[(old, corpus, 1)]).unwrap_err().contains("--new-job"));
+            assert_eq!(identify(true, &[(old, corpus, 4)]), Ok(new));
+        }
+        assert!(identify(false, &[(old, c, 3), (new, c, 1)]).is_err());
+        assert_eq!(identify(false, &[(old, c, 1), (new, c, 3)]), Ok(new));
+        assert_eq!(identify(false, &[(old, Some("another"), 4)]), Ok(new));
+    }
+}

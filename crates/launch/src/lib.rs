@@ -1,0 +1,189 @@
+//! One machine's part of a launch by `reshuffle run`. [`Launch::run`] has the steps.
+//!
+//! | module | its part |
+//! |---|---|
+//! | `flags` | what the user has asked for |
+//! | `place` | how many machines the launcher names, and where they meet |
+//! | `folder` | where this machine keeps its worker's name and samples |
+//! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
+//! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
+//! | `earlier` | whether this machine's last launch could go on beside this one |
+//! | `session` | running the command, and staying for as long as other machines need this one |
+//! | `nodes` | starting the nodes, and restarting them |
+//! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
+//! | `witness` | whether the command has had a signal already |
+//! | `masters`, `operator` | asking the masters, and adding machines that join later |
+//! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
+//!
+//! What a launch means to the job is in the master's own module of that name.
+
+mod earlier;
+mod flags;
+mod folder;
+mod job;
+pub mod keeper;
+mod masters;
+mod meeting;
+mod nodes;
+mod operator;
+mod place;
+mod prepare;
+mod rendezvous;
+mod session;
+mod stall;
+mod wait;
+mod witness;
+
+use std::{
+    env,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    os::unix::process::CommandExt,
+    process::Command,
+    sync::{Arc, atomic::AtomicBool},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use reshuffle_corpus::Location;
+use reshuffle_program::{corpus::CorpusSpec, host, logging};
+use reshuffle_shell::security::Security;
+use reshuffle_wire::access::Role;
+
+pub use self::{flags::LaunchFlags, folder::MachineFolder};
+use self::{
+    job::Request,
+    keeper::Signals,
+    meeting::Meeting,
+    place::Place,
+    rendezvous::protocol::{Job, LastLaunch, Origin, Stage, Start},
+    session::Session,
+};
+
+const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
+
+pub struct Launch {
+    args: LaunchFlags,
+    place: Place,
+    folder: MachineFolder,
+    /// The worker's credentials, which every machine has.
+    security: Security,
+    /// No node runs yet, so a signal to stop may simply end the process.
+    is_gathering: Arc<AtomicBool>,
+}
+
+impl Launch {
+    pub fn new(args: LaunchFlags) -> Result<Self> {
+        host::outlive_warnings()?;
+        host::allow_many_files();
+        let is_gathering = Arc::new(AtomicBool::new(true));
+        Signals::obey_while(&is_gathering)?;
+        // A mistake in these is better found before the wait for the others.
+        args.master_args()?;
+        let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
+        if let Some(dir) = &args.dir {
+            args.corpus.refuse_path_inside("--dir", dir)?;
+        }
+        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), &place)?;
+        let security = args.security.load(&[Role::Worker])?;
+        Ok(Self { args, place, folder, security, is_gathering })
+    }
+
+    /// Returns the command's exit code.
+    pub fn run(self: &Arc<Self>) -> Result<u8> {
+        let mut meeting = self.attend()?;
+        let (mut signals, mut recorded, mut has_begun) = (None, None, false);
+        let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
+            let record = self.record_of(&start);
+            self.folder.begin(&record, self.args.launch_timeout)?;
+            recorded = Some(record);
+            if let Some(manifest) = unkept {
+                self.keep(&manifest)?;
+            }
+            let signals = signals.insert(Signals::catch()?);
+            let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
+            let outcome = session.run();
+            has_begun = session.has_begun();
+            outcome
+        });
+        let Meeting { mut attendee, head } = meeting;
+        attendee.leave(
+            outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
+        );
+        if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
+            // This only spares the next launch a doubt.
+            _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
+        }
+        // The head's last word must reach the others.
+        let deadline = Instant::now() + HEAD_ENDS_WITHIN;
+        while head.as_ref().is_some_and(|head| !head.is_finished()) && Instant::now() < deadline {
+            attendee.next();
+        }
+        if outcome.is_err() && attendee.is_to_start_over() && !has_begun {
+            Signals::hand_over();
+            let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
+            return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
+        }
+        outcome
+    }
+
+    /// No link can be followed to a corpus that is missing, so then the same line keeps the place that it had.
+    fn origin_of(&self, job: Job) -> Origin {
+        let ours = self.request().origin;
+        let is_missing = matches!(&self.args.corpus, Location::Folder(folder) if !folder.exists());
+        let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
+        last.and_then(|last| last.origin.clone()).filter(|it| it.typed == ours.typed).unwrap_or(ours)
+    }
+
+    /// What the folder keeps for the next launch.
+    fn record_of(&self, start: &Start) -> LastLaunch {
+        let Start { launch: id, job, worker, members, masters, follows, handovers, .. } = start.clone();
+        let (rank, origin, evicts) = (self.place.rank, Some(self.origin_of(job)), self.evicts());
+        let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
+        let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
+        let before = self.folder.last_launch().filter(|last| last.id == id && last.worker == worker);
+        let voted_after = before.map_or(0, |last| last.voted_after);
+        LastLaunch {
+            id,
+            job,
+            worker,
+            members,
+            rank,
+            origin,
+            masters,
+            began_beside_another: self.folder.is_beside_another(start),
+            was_head: start.is_head,
+            evicts,
+            may_go_on,
+            has_etcd,
+            etcd_job: self.args.etcd_job.clone(),
+            follows,
+            handovers,
+            voted_after,
+        }
+    }
+
+    /// Whether the launch goes on without a machine that is lost. Later launches must then rule this one out, so it
+    /// does only if the user has asked for that, or if etcd keeps the two from both going on.
+    fn evicts(&self) -> bool {
+        !self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd()
+    }
+
+    fn request(&self) -> Request {
+        Request::of(&self.args)
+    }
+
+    fn corpus(&self) -> CorpusSpec {
+        self.args.selection.of(&self.args.corpus)
+    }
+}
+
+/// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
+fn start_over() -> Result<u8> {
+    logging::warning("a machine was lost as the launch began; launching again with those that are left");
+    Err(Command::new(host::program()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
+}
+
+/// The address that stands for all of this machine's, in the same family.
+fn any_address_like(address: IpAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}

@@ -1,0 +1,171 @@
+//! Finding the head, or becoming it.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, bail};
+use reshuffle_program::{flags::Transport, host};
+use reshuffle_shell::{
+    Network,
+    multicast::{Interface, address_towards},
+    security::Security,
+};
+use reshuffle_wire::access::Role;
+
+use super::{
+    Launch, any_address_like,
+    keeper::Signals,
+    rendezvous::{
+        Attendee, Head, Patience,
+        protocol::{Arrival, NodeKind, Settings},
+    },
+    wait::Wait,
+};
+
+pub const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
+/// It is kept for examples, so the way there is the default route.
+const FAR_AWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+
+pub struct Meeting {
+    pub attendee: Attendee,
+    /// Present if this machine is the head.
+    pub head: Option<JoinHandle<()>>,
+}
+
+impl Launch {
+    /// Calls the head. If this machine is the head, it starts that first.
+    pub(super) fn attend(&self) -> Result<Meeting> {
+        let mut wait = Wait::new(self.args.launch_timeout);
+        // A scheduler may give the head its name only once that has started.
+        let head = loop {
+            if let Some(address) = self.look_up_head() {
+                break address;
+            }
+            wait.go_on(&format!("the head's name, {}, to resolve", self.place.head))?;
+            thread::sleep(LOOK_UP_EVERY);
+        };
+        self.attend_at(head, self.listen_as_head(head)?)
+    }
+
+    /// For while the head is silent. Its name may have moved, or its port have come free for this machine.
+    pub(super) fn look_for_the_head_again(&self, meeting: &mut Meeting) -> Result<()> {
+        if let Some(head) = meeting.head.is_none().then(|| self.look_up_head()).flatten() {
+            let listener = self.listen_as_head(head)?;
+            if listener.is_some() || head != meeting.attendee.head() {
+                *meeting = self.attend_at(head, listener)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn attend_at(&self, mut head: SocketAddr, listener: Option<(Network, u16)>) -> Result<Meeting> {
+        let arrival = self.arrival(head.ip())?;
+        let thread = listener.map(|(mut network, port)| {
+            head.set_port(port);
+            let patience =
+                Patience { after_success: self.args.job.evict_after, for_a_node: self.args.launch_timeout };
+            let mut machine = Head::new(&arrival, self.place.last_call, patience);
+            Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
+        });
+        let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;
+        Ok(Meeting { attendee, head: thread })
+    }
+
+    fn look_up_head(&self) -> Option<SocketAddr> {
+        let found = (&*self.place.head, self.place.rendezvous_port()).to_socket_addrs();
+        found.ok()?.min_by_key(SocketAddr::is_ipv6)
+    }
+
+    /// Whether a head that has this address is kept from other machines. It may stand for loopback here, and for a
+    /// real address on those: torchrun's first machine is often given `localhost`.
+    pub(super) fn stays_local(&self, head: IpAddr) -> bool {
+        let is_named_so = self.place.head == "localhost" || self.place.head.parse() == Ok(head);
+        head.is_loopback()
+            && match self.security {
+                Security::Loopback => true,
+                Security::Insecure => is_named_so,
+                Security::Mutual(_) => self.place.machines.max == 1,
+            }
+    }
+
+    /// The head has rank 0. Where there are no ranks, it is the first on the head's machine to take the port.
+    fn listen_as_head(&self, head: SocketAddr) -> Result<Option<(Network, u16)>> {
+        self.security.permit(head)?;
+        let is_candidate =
+            self.place.rank.map_or_else(|| UdpSocket::bind((head.ip(), 0)).is_ok(), |rank| rank == 0);
+        if !is_candidate {
+            return Ok(None);
+        }
+        let ip = if self.stays_local(head.ip()) { head.ip() } else { any_address_like(head.ip()) };
+        let address = SocketAddr::new(ip, head.port());
+        let mut network = Network::new(self.security.clone())?;
+        let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        let has_rank = self.place.rank.is_some();
+        match host::retry_while_busy(
+            || network.listen(&address.to_string()),
+            |error| has_rank && is_taken(error),
+        ) {
+            Ok(bound) => Ok(Some((network, bound.port()))),
+            Err(error) if is_taken(&error) && !has_rank => Ok(None),
+            Err(error) => {
+                bail!("cannot listen on {address}: {error}; stop any earlier launch, or give another --port")
+            }
+        }
+    }
+
+    fn arrival(&self, head_address: IpAddr) -> Result<Arrival> {
+        let args = &self.args;
+        let mut may_run = Vec::new();
+        for kind in NodeKind::ALL {
+            if args.security.has(kind.role())?
+                && (kind != NodeKind::Master || args.security.has(Role::Operator)?)
+            {
+                may_run.push(kind);
+            }
+        }
+        Ok(Arrival {
+            incarnation: host::random(),
+            host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            rank: self.place.rank,
+            settings: self.settings(),
+            marks: self.place.marks.clone(),
+            address: self.own_address(head_address)?,
+            head_address,
+            may_run,
+            last: self.folder.last_launch().cloned(),
+            answers_for_last: self.launch_to_rule_out().is_some(),
+            disk: self.args.disk.limit(),
+            standing: self.folder.standing(),
+            rivals: self.folder.rivals.clone(),
+            released: self.folder.released(),
+        })
+    }
+
+    pub(super) fn settings(&self) -> Settings {
+        let args = &self.args;
+        let corpus = vec!["--corpus".into(), args.corpus.to_string()];
+        Settings {
+            machines: self.place.machines,
+            masters: args.masters.into(),
+            senders: args.senders.into(),
+            relays: if args.job.transport == Transport::Relay { args.relays.into() } else { 0 },
+            job: [corpus, self.corpus().selection.to_args(), args.job.to_args()].concat(),
+        }
+    }
+
+    /// Its address on the way to the head. The head's own may be loopback, and the launch may begin before any other
+    /// machine can correct that. Those that come later must reach its nodes all the same.
+    fn own_address(&self, head: IpAddr) -> Result<IpAddr> {
+        let address = address_towards(head).map_err(|error| anyhow!("no way to {head}: {error}"))?;
+        if !address.is_loopback() || self.stays_local(head) || self.place.machines.is_fixed() {
+            return Ok(address);
+        }
+        let named = self.args.interface.as_ref().and_then(|name| Interface::named(name).ok());
+        let outward = named.map(|it| it.address.into()).or_else(|| address_towards(FAR_AWAY).ok());
+        Ok(outward.or_else(|| Some(Interface::first_beyond_loopback()?.address.into())).unwrap_or(address))
+    }
+}

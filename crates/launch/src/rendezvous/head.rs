@@ -1,0 +1,353 @@
+//! The head of a launch: it keeps the links, and gathers the machines until the launch can start.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshuffle_node::{LinkId, Machine, Outbox, Time};
+use reshuffle_plan::Membership;
+use reshuffle_wire::{
+    control::LaunchId,
+    message::{self, DecodeError},
+};
+
+use super::{
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
+    awake::AwakeClock,
+    caller::{Answers, Caller},
+    protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
+    running::{Participant, Patience, Running},
+};
+use crate::place::JobMarks;
+
+/// How long machines are given to read the last word.
+const CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Head {
+    /// The incarnation of the head's own machine.
+    own: u64,
+    /// All times here are by this, but for `decide_at`.
+    clock: AwakeClock,
+    settings: Settings,
+    marks: JobMarks,
+    last_call: Duration,
+    patience: Patience,
+    callers: BTreeMap<LinkId, Caller>,
+    last_arrival_at: Time,
+    phase: Phase,
+    decide_at: Time,
+    heartbeat_at: Time,
+}
+
+enum Phase {
+    Gathering,
+    Running(Box<Running>),
+    /// The last word has been said, at this time, to all who were there.
+    Closed(Time),
+}
+
+impl Head {
+    pub fn new(own: &Arrival, last_call: Duration, patience: Patience) -> Self {
+        Self {
+            own: own.incarnation,
+            clock: AwakeClock::default(),
+            settings: own.settings.clone(),
+            marks: own.marks.clone(),
+            last_call,
+            patience,
+            callers: BTreeMap::new(),
+            last_arrival_at: Time::ZERO,
+            phase: Phase::Gathering,
+            decide_at: Time::ZERO,
+            heartbeat_at: Time::ZERO,
+        }
+    }
+
+    fn decide(&mut self, now: Time) -> Answers {
+        let current = match &self.phase {
+            Phase::Gathering => None,
+            Phase::Running(running) => Some(running.id()),
+            Phase::Closed(_) => return Vec::new(),
+        };
+        let (mut answers, mut fitting) = (Vec::new(), Vec::new());
+        for (&link, caller) in &self.callers {
+            if caller.launch.is_some() && caller.launch != current {
+                // A launch with several masters outlives its head, and a trial on that machine must not end it.
+                let is_replaced = current.is_some()
+                    && caller.arrival.settings == self.settings
+                    && self.marks.difference(&caller.arrival.marks).is_none();
+                let answer =
+                    if is_replaced { FromHead::Abort(ANOTHER_LAUNCH.into()) } else { FromHead::Stranger };
+                answers.push((link, answer));
+            } else if caller.arrival.settings != self.settings {
+                answers.push((link, FromHead::Wait(self.objection_to(&caller.arrival.settings))));
+            } else if let Some((ours, theirs)) = self.marks.difference(&caller.arrival.marks) {
+                let line = format!(
+                    "a head with this machine's settings, {theirs}; it has {ours}, so give each job its own --port"
+                );
+                answers.push((link, FromHead::Wait(line)));
+            } else {
+                fitting.push((link, caller));
+            }
+        }
+        let last_word = match &mut self.phase {
+            Phase::Running(running) => running.decide(now, &fitting, &mut answers),
+            _ => match self.gather(now, fitting.clone(), &mut answers) {
+                Ok(running) => {
+                    self.phase = running.map_or(Phase::Gathering, |running| Phase::Running(running.into()));
+                    None
+                }
+                Err(line) => {
+                    Some(fitting.iter().map(|(link, _)| (*link, FromHead::Abort(line.clone()))).collect())
+                }
+            },
+        };
+        if last_word.is_some() {
+            self.phase = Phase::Closed(now);
+        }
+        last_word.unwrap_or(answers)
+    }
+
+    fn objection_to(&self, theirs: &Settings) -> String {
+        let describe = |Settings { machines, masters, senders, relays, job }: &Settings| {
+            let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
+            format!("--machines {machines} {} {nodes}", job.join(" "))
+        };
+        format!(
+            "a head with this machine's settings, `{}`; it has `{}`",
+            describe(theirs),
+            describe(&self.settings)
+        )
+    }
+
+    /// Starts the launch once enough machines have come and are prepared. Fails if it never can.
+    fn gather(
+        &self,
+        now: Time,
+        mut callers: Vec<(LinkId, &Caller)>,
+        answers: &mut Answers,
+    ) -> Result<Option<Running>, String> {
+        callers.retain(|(_, caller)| now < caller.heard_at + SILENT_AFTER);
+        let machines = self.select(callers, answers);
+        for (_, Caller { arrival, stage, .. }) in &machines {
+            if let Stage::Broken(line) = stage {
+                return Err(format!("on {}: {line}", arrival.host));
+            }
+        }
+        let (count, wanted) = (machines.len(), self.settings.machines);
+        if count < wanted.min || count < wanted.max && now < self.last_arrival_at + self.last_call {
+            let line = format!("machines to run this line: {count} of {wanted} have");
+            answers.extend(machines.iter().map(|(link, _)| (*link, FromHead::Wait(line.clone()))));
+            return Ok(None);
+        }
+
+        let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
+        let roles = assignment::roles(&arrivals, &self.settings)?;
+        let earlier_jobs = assignment::earlier_jobs(&arrivals);
+        let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
+        let outlooks = assignment::outlooks(&arrivals);
+        for ((link, caller), roles) in machines.iter().zip(&roles) {
+            let outlook = caller.arrival.last.as_ref().map(|last| outlooks[&last.id]).unwrap_or_default();
+            let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
+            let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
+            let disks = reported.iter().map(|it| it.disk).collect();
+            let remembered =
+                reported.iter().filter_map(|it| it.last.as_ref().filter(|_| it.answers_for_last));
+            let known_launches =
+                remembered.flat_map(|last| last.follows.iter().chain([&last.id])).copied().collect();
+            answers.push((
+                *link,
+                FromHead::Prepare(Preparation {
+                    roles,
+                    earlier_jobs,
+                    machines: count,
+                    round,
+                    disks,
+                    known_launches,
+                    outlook,
+                }),
+            ));
+        }
+        let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
+        let participants = participants(now, &machines, roles, job)?;
+        Ok(Some(Running::new(self.own, self.settings.machines, self.patience, participants)))
+    }
+
+    /// The machines of the launch, head first. Any that is one too many is told to wait.
+    fn select<'a>(
+        &self,
+        mut callers: Vec<(LinkId, &'a Caller)>,
+        answers: &mut Answers,
+    ) -> Vec<(LinkId, &'a Caller)> {
+        let Some(own) = callers.iter().position(|(_, caller)| caller.arrival.incarnation == self.own) else {
+            return Vec::new();
+        };
+        let mut chosen = vec![callers.remove(own)];
+        let mut ranks: BTreeSet<_> = chosen[0].1.arrival.rank.into_iter().collect();
+        for (link, caller) in callers {
+            let objection = match caller.arrival.rank {
+                Some(rank) if !ranks.insert(rank) => {
+                    format!("rank {rank} to be free; another machine has it")
+                }
+                _ if chosen.len() == self.settings.machines.max => "a place; all have been taken".into(),
+                _ => {
+                    chosen.push((link, caller));
+                    continue;
+                }
+            };
+            answers.push((link, FromHead::Wait(objection)));
+        }
+        chosen[1..].sort_by_key(|(_, caller)| (caller.arrival.rank, &caller.arrival.host));
+        chosen
+    }
+}
+
+/// The job, once every machine is ready, and those that read the corpus are prepared. Fails if they have found
+/// different ones.
+fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Result<Option<Job>, String> {
+    let mut first: Option<(Job, &String)> = None;
+    for ((_, caller), roles) in machines.iter().zip(roles) {
+        let job = match caller.stage {
+            Stage::Ready | Stage::Prepared { .. } if !roles.reads_the_corpus() => continue,
+            Stage::Prepared { job, master_port, round: theirs, .. }
+                if theirs == round && (master_port.is_some() || !roles.has(NodeKind::Master)) =>
+            {
+                job
+            }
+            _ => return Ok(None),
+        };
+        let (expected, host) = *first.get_or_insert((job, &caller.arrival.host));
+        if job != expected {
+            return Err(format!(
+                "{host} and {} see different corpora; make them the same",
+                caller.arrival.host
+            ));
+        }
+    }
+    Ok(first.map(|(job, _)| job))
+}
+
+fn participants(
+    now: Time,
+    machines: &[(LinkId, &Caller)],
+    roles: Vec<Roles>,
+    job: Job,
+) -> Result<Vec<Participant>, String> {
+    let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
+    let has_first_master = roles.iter().position(Roles::has_first_master);
+    let recorded = has_first_master.and_then(|at| match &machines[at].1.stage {
+        Stage::Prepared { recorded, .. } => recorded.as_ref(),
+        _ => None,
+    });
+    let names = assignment::names(&arrivals, job.id, recorded)?;
+    let members = Membership::new(&names).map_err(|error| error.to_string())?;
+    let launch = assignment::launch_id(&arrivals, job.id, now.as_millis() as LaunchId);
+    let (head, follows) = (arrivals[0].incarnation, assignment::launches_followed(&arrivals, job.id));
+
+    // Many machines know their own name as a loopback address.
+    let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
+    let address_of = |machine: &&Arrival| match machine.head_address.is_loopback() {
+        true => seen_by_others.unwrap_or(machine.address),
+        false => machine.address,
+    };
+    let addresses: Vec<_> = arrivals.iter().map(address_of).collect();
+    let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
+    let masters = (0..machines.len()).filter(has_master).filter_map(|at| match machines[at].1.stage {
+        Stage::Prepared { master_port, .. } => Some(SocketAddr::new(addresses[at], master_port?)),
+        _ => None,
+    });
+    let (masters, needs_the_head): (Vec<_>, _) =
+        (masters.collect(), !(1..machines.len()).any(|at| has_master(&at)));
+    let beside_masters: Vec<_> = (0..machines.len()).filter(has_master).map(|at| names[at].clone()).collect();
+
+    let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
+    let participants = each.map(|(((arrival, worker), address), roles)| {
+        let (members, masters, follows) = (members.clone(), masters.clone(), follows.clone());
+        let start = Start {
+            launch,
+            job,
+            members,
+            masters,
+            beside_masters: beside_masters.clone(),
+            needs_the_head,
+            head,
+            follows,
+            handovers: Vec::new(),
+            worker,
+            address,
+            roles,
+            is_head: arrival.incarnation == head,
+            is_late: false,
+            succeeds_another: false,
+        };
+        Participant::new(now, arrival, start)
+    });
+    Ok(participants.collect())
+}
+
+impl Machine for Head {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        let now = self.clock.read(now);
+        match (message::decode(&body), self.callers.get_mut(&link)) {
+            (Ok(ToHead::Arrive(mut arrival, launch)), None) => {
+                arrival.last.take_if(|last| !last.is_sound());
+                let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
+                for (old, _) in self.callers.extract_if(.., |_, caller| is_same(caller)) {
+                    out.close(old);
+                }
+                let caller = Caller {
+                    arrival: *arrival,
+                    launch,
+                    stage: Stage::Waiting,
+                    arrived_at: now,
+                    heard_at: now,
+                    told: None,
+                };
+                self.callers.insert(link, caller);
+                if launch.is_none() {
+                    self.last_arrival_at = now;
+                }
+            }
+            (Ok(ToHead::Report(stage)), Some(caller)) => (caller.stage, caller.heard_at) = (stage, now),
+            (outcome, _) => {
+                // A machine of another version reads ours from any answer.
+                if let Err(DecodeError::OtherVersion(_)) = outcome {
+                    out.send(link, &FromHead::Alive);
+                }
+                self.callers.remove(&link);
+                out.close(link);
+            }
+        }
+    }
+
+    fn closed(&mut self, _: Time, link: LinkId, _: &mut Outbox) {
+        self.callers.remove(&link);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if now < self.decide_at {
+            return self.decide_at;
+        }
+        self.decide_at = now + TICK;
+        let now = self.clock.read(now);
+        for (link, answer) in self.decide(now) {
+            let told = &mut self.callers.get_mut(&link).expect("only callers are answered").told;
+            if told.as_ref() != Some(&answer) {
+                out.send(link, told.insert(answer));
+            }
+        }
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT_EVERY;
+            for &link in self.callers.keys() {
+                out.send(link, &FromHead::Alive);
+            }
+        }
+        if matches!(self.phase, Phase::Closed(at) if self.callers.is_empty() || now >= at + CLOSE_WITHIN) {
+            out.fail("the launch is over");
+        }
+        self.decide_at
+    }
+}

@@ -1,0 +1,303 @@
+//! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_node::{LinkId, Time};
+use reshuffle_wire::control::LaunchId;
+
+use super::{
+    SILENT_AFTER, assignment,
+    caller::{Answers, Caller},
+    protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
+};
+use crate::place::MachineCount;
+
+/// A machine that lives dials again many times within this.
+const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
+
+/// How long a machine may be silent.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// While the others' commands have all succeeded.
+    pub after_success: Duration,
+    /// While it has the last node of a kind.
+    pub for_a_node: Duration,
+}
+
+pub struct Running {
+    /// The incarnation of the head's own machine.
+    own: u64,
+    count: MachineCount,
+    patience: Patience,
+    /// By incarnation.
+    machines: BTreeMap<u64, Participant>,
+    /// The kinds of node that the launch began with.
+    needed: Vec<NodeKind>,
+    /// See [`Roll::handovers`].
+    handovers: Vec<String>,
+    /// A machine that has a master has lost its place, and may be going on behind a cut.
+    has_stray_master: bool,
+}
+
+pub struct Participant {
+    incarnation: u64,
+    host: String,
+    rank: Option<u32>,
+    start: Start,
+    /// Its command has started, so the launch has taken effect.
+    has_begun: bool,
+    stage: Stage,
+    heard_at: Time,
+    /// When it last had a link, and that link if it still has.
+    linked_at: Time,
+    link: Option<LinkId>,
+}
+
+impl Participant {
+    pub fn new(now: Time, arrival: &Arrival, start: Start) -> Self {
+        Self {
+            incarnation: arrival.incarnation,
+            host: arrival.host.clone(),
+            rank: arrival.rank,
+            start,
+            has_begun: false,
+            stage: Stage::Running,
+            heard_at: now,
+            linked_at: now,
+            link: None,
+        }
+    }
+
+    /// Its `reshuffle run` has ended, and so have its nodes. Silence does not show that.
+    fn is_gone(&self, now: Time) -> bool {
+        matches!(self.stage, Stage::Left | Stage::Broken(_)) || now >= self.linked_at + GONE_WITHOUT_LINK_FOR
+    }
+
+    fn is_absent(&self, now: Time) -> bool {
+        self.is_gone(now) || now >= self.heard_at + SILENT_AFTER
+    }
+}
+
+impl Running {
+    pub fn new(own: u64, count: MachineCount, patience: Patience, machines: Vec<Participant>) -> Self {
+        let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
+        let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
+        let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
+        Self { own, count, patience, machines, needed, handovers: Vec::new(), has_stray_master: false }
+    }
+
+    pub fn id(&self) -> LaunchId {
+        self.head().start.launch
+    }
+
+    fn head(&self) -> &Participant {
+        &self.machines[&self.own]
+    }
+
+    /// Adds to `answers`, or returns the last word to each machine.
+    pub fn decide(
+        &mut self,
+        now: Time,
+        callers: &[(LinkId, &Caller)],
+        answers: &mut Answers,
+    ) -> Option<Answers> {
+        let newcomers = self.update_machines(now, callers);
+        if let Some(last_word) = self.last_word(now) {
+            // Machines that do not hear this could go on only under a master of their own.
+            let is_over_everywhere = self.head().start.needs_the_head
+                || !self.has_stray_master
+                    && self.machines.values().all(|machine| machine.stage != Stage::Running);
+            let words = is_over_everywhere.then_some(FromHead::EndsEverywhere).into_iter().chain([last_word]);
+            let links = self.machines.values().filter_map(|machine| machine.link);
+            return Some(links.flat_map(|link| words.clone().map(move |word| (link, word))).collect());
+        }
+        for (link, caller) in newcomers {
+            if caller.has_started() {
+                answers.extend(self.news_of_handovers(caller).map(|news| (link, news)));
+                answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
+            } else if let Err(awaited) = self.take_in(now, caller) {
+                answers.push((link, FromHead::Wait(awaited.into())));
+            }
+        }
+        for (link, caller) in callers {
+            let machine = self.machines.get(&caller.arrival.incarnation);
+            answers.extend(
+                machine.and_then(|machine| self.answer(now, machine, caller)).map(|answer| (*link, answer)),
+            );
+        }
+        None
+    }
+
+    /// Takes in what the machines of the launch say, and returns the other callers.
+    fn update_machines<'a>(
+        &mut self,
+        now: Time,
+        callers: &[(LinkId, &'a Caller)],
+    ) -> Vec<(LinkId, &'a Caller)> {
+        for machine in self.machines.values_mut() {
+            machine.link = None;
+        }
+        let mut others = Vec::new();
+        for &(link, caller) in callers {
+            let Some(machine) = self.machines.get_mut(&caller.arrival.incarnation) else {
+                others.push((link, caller));
+                continue;
+            };
+            (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
+            machine.has_begun |= matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
+            if !matches!(caller.stage, Stage::Waiting | Stage::Ready | Stage::Prepared { .. }) {
+                machine.stage = caller.stage.clone();
+            }
+        }
+        others
+    }
+
+    fn answer(&self, now: Time, machine: &Participant, caller: &Caller) -> Option<FromHead> {
+        let serves_others = machine.incarnation == self.own || !machine.start.roles.is_empty();
+        match machine.stage {
+            _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
+            Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
+            // Its launcher should learn of the failure at once. Senders can stand in for its worker.
+            Stage::Failed if !serves_others => Some(FromHead::Over),
+            _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
+            _ => self.news_of_handovers(caller),
+        }
+    }
+
+    /// Every machine keeps them, since any may be the one that a later launch has to go by.
+    fn news_of_handovers(&self, caller: &Caller) -> Option<FromHead> {
+        let told = if let Some(FromHead::Roll(roll)) = &caller.told { roll.handovers.len() } else { 0 };
+        (told < self.handovers.len())
+            .then(|| FromHead::Roll(Roll { handovers: self.handovers.clone(), ..Roll::default() }))
+    }
+
+    /// Whether its command is over, and the launcher will not go on without it or start it again.
+    fn has_ended(&self, machine: &Participant) -> bool {
+        machine.stage == Stage::Succeeded || machine.stage == Stage::Failed && self.count.is_fixed()
+    }
+
+    fn roll(&self, now: Time) -> Roll {
+        let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
+        let joined = self.machines.values().filter(|machine| machine.start.is_late && !machine.has_begun);
+        Roll {
+            joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
+            ended: self
+                .machines
+                .values()
+                .filter(|machine| self.has_ended(machine))
+                .map(|machine| machine.start.worker.clone())
+                .collect(),
+            silent: silent.map(|machine| machine.start.worker.clone()).collect(),
+            handovers: self.handovers.clone(),
+        }
+    }
+
+    /// Ends the launch once no command runs, or once those that do could only wait for ever.
+    fn last_word(&self, now: Time) -> Option<FromHead> {
+        let machines = || self.machines.values();
+        // After a failure the launcher is waiting to launch again, most likely without the silent machine.
+        let has_failed = machines().any(|machine| machine.stage == Stage::Failed);
+        let patience = if has_failed { SILENT_AFTER } else { self.patience.after_success.max(SILENT_AFTER) };
+        let is_at_work = |machine: &Participant| {
+            machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
+        };
+        if !machines().any(is_at_work) {
+            return Some(FromHead::Over);
+        }
+        // A launch takes effect only with all the machines that it was started for.
+        let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
+        for machine in machines().filter(|machine| machine.has_begun || !machine.start.is_late) {
+            let is_vital = needs_all || !machine.start.roles.is_empty();
+            if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
+                return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
+            }
+        }
+        if needs_all && !self.count.is_fixed() && !self.head().is_absent(now) {
+            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.start.is_late;
+            let present = machines().filter(|machine| !machine.is_absent(now)).count();
+            if machines().any(is_missed) && present >= self.count.min {
+                return Some(FromHead::StartOver);
+            }
+        }
+        let is_there = |machine: &Participant| {
+            !machine.is_gone(now) && now < machine.heard_at + self.patience.for_a_node.max(SILENT_AFTER)
+        };
+        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && is_there(machine));
+        let lost = self.needed.iter().find(|&&kind| !is_run(kind)).map(|kind| kind.role());
+        let abort = lost.map(|role| FromHead::Abort(format!("the {role}'s machine has left the launch")));
+        // The others can go on without a head, and will find it silent.
+        abort.or_else(|| self.head().is_gone(now).then_some(FromHead::Alive))
+    }
+
+    /// Gives a machine that comes after the start the place of one that is absent, or a new place if the launcher
+    /// allows more. Otherwise says what it must wait for.
+    fn take_in(&mut self, now: Time, caller: &Caller) -> Result<(), &'static str> {
+        const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
+        let arrival = &caller.arrival;
+        let is_full = self.machines.len() >= self.count.max;
+        if self.head().stage != Stage::Running
+            || self.machines.values().any(|machine| self.has_ended(machine))
+        {
+            return Err(NEXT_LAUNCH);
+        }
+        // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.
+        let is_in_doubt = |it: &Participant| !it.is_absent(now) && it.heard_at <= caller.arrived_at;
+        if self.machines.values().any(is_in_doubt) {
+            return Err("the head to hear from the other machines");
+        }
+        let last = arrival.last_launch_of(self.head().start.job.id);
+        let own_name = last.map(|last| &last.worker);
+        let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
+        let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
+            // One that was lost long ago has been evicted, and the job waits for the last.
+            let may_yield = |it: &&Participant| it.rank == arrival.rank && (is_full || it.is_gone(now));
+            absent().filter(may_yield).max_by_key(|machine| machine.heard_at)
+        });
+        let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
+        let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
+            Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
+                let is_same_folder = last.is_some_and(|last| last.id == self.id() && last.worker == worker)
+                    && arrival.has_its_vote(&self.handovers);
+                if !is_same_folder {
+                    self.handovers.push(worker.clone());
+                    self.has_stray_master |= stage == Stage::Running && roles.has(NodeKind::Master);
+                }
+                // Its sender and relay are not started again, so the launch may end here.
+                if !roles.is_empty() && self.last_word(now).is_some() {
+                    return Err(NEXT_LAUNCH);
+                }
+                worker
+            }
+            None if is_full => return Err(NEXT_LAUNCH),
+            None => {
+                let is_free =
+                    |name: &String| self.machines.values().all(|machine| machine.start.worker != *name);
+                let mut candidates = own_name.cloned().into_iter().chain(assignment::name_candidates(None));
+                candidates.find(is_free).expect("candidates never run out")
+            }
+        };
+        let mut start = Start {
+            worker,
+            address: arrival.address,
+            roles: Roles::default(),
+            is_head: false,
+            is_late: true,
+            succeeds_another,
+            handovers: self.handovers.clone(),
+            ..self.head().start.clone()
+        };
+        // A head that began alone could only guess its own address.
+        let own_address = self.head().start.address;
+        for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
+            master.set_ip(arrival.head_address);
+        }
+        // Workers that have restarted wait for every master that they list, and that list is fixed.
+        let number = start.beside_masters.iter().position(|name| *name == start.worker);
+        let can_run = |&number: &usize| {
+            start.masters[number].ip() == arrival.address && arrival.may_run.contains(&NodeKind::Master)
+        };
+        start.roles.0.extend(number.filter(can_run).map(|number| (NodeKind::Master, number)));
+        self.machines.insert(arrival.incarnation, Participant::new(now, arrival, start));
+        Ok(())
+    }
+}

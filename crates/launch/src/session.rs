@@ -1,0 +1,307 @@
+//! The time for which this machine's nodes run: with the command, and then for the other machines' sake.
+
+use std::{
+    cmp::max_by_key,
+    env, io,
+    path::Path,
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use reshuffle_folder::write_output;
+use reshuffle_monitor::report;
+use reshuffle_node::Time;
+use reshuffle_program::{host::path_text, logging};
+use reshuffle_shell::ledger::FileLedger;
+use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
+use rustix::process::{Signal, geteuid};
+
+use super::{
+    Launch,
+    keeper::{Keeper, Signals},
+    nodes::Nodes,
+    operator::{Look, Lookout, Situation},
+    rendezvous::{
+        Attendee,
+        protocol::{FromHead, LastLaunch, Stage, Start},
+    },
+    stall::Stalls,
+    wait::Wait,
+};
+
+/// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
+const STOP_WITHIN: Duration = Duration::from_secs(40);
+/// How long a machine that nobody depends on waits for a silent head before it goes.
+const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
+/// to another master.
+const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
+
+/// The nodes are killed when it is dropped.
+pub struct Session<'a> {
+    launch: &'a Launch,
+    start: &'a Start,
+    record: LastLaunch,
+    attendee: &'a mut Attendee,
+    signals: &'a mut Signals,
+    nodes: Nodes,
+    lookout: Lookout,
+    situation: Situation,
+    stalls: Stalls,
+    /// What the command waits for before it starts.
+    awaited: Option<String>,
+    /// When a master last knew of a command that runs, and whether the last to answer knew of none.
+    others_ran_at: Time,
+    have_all_ended: bool,
+    has_told_of_end: bool,
+    /// A master has given this machine's worker the vote.
+    has_voted: bool,
+    /// The latest from a master that led. The others' machines may have left by the time of the report.
+    status: Option<Status>,
+}
+
+impl<'a> Session<'a> {
+    pub fn start(
+        launch: &'a Launch,
+        start: &'a Start,
+        attendee: &'a mut Attendee,
+        signals: &'a mut Signals,
+    ) -> Result<Self> {
+        let place = match start.members.count() {
+            1 => format!("{}, the only worker", start.worker),
+            workers => format!("{} of {workers} workers", start.worker),
+        };
+        logging::notice(&format!(
+            "this machine is {place}; `reshuffle status {}{}` shows the job; data and logs are in {}",
+            start.master_list(),
+            launch.args.security.as_typed(),
+            launch.folder.path.display()
+        ));
+        launch.is_gathering.store(false, Ordering::SeqCst);
+        Ok(Self {
+            launch,
+            start,
+            record: launch.record_of(start),
+            attendee,
+            signals,
+            nodes: Nodes::start(launch, start)?,
+            lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
+            situation: Situation::default(),
+            stalls: Stalls::new(launch, start),
+            awaited: Some(format!("a master to answer, at {}", start.master_list())),
+            others_ran_at: Time::ZERO,
+            have_all_ended: false,
+            has_told_of_end: false,
+            has_voted: false,
+            status: None,
+        })
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.situation.has_begun
+    }
+
+    /// Returns the command's exit code.
+    pub fn run(&mut self) -> Result<u8> {
+        // A command that started sooner could fail and take its worker away before the launch has taken effect, or
+        // be told that it is no member.
+        let mut wait = Wait::new(self.launch.args.launch_timeout);
+        while let Some(awaited) = &self.awaited {
+            wait.go_on(awaited)?;
+            self.tend()?;
+            ensure!(!self.attendee.is_dismissed(), "the launch has ended before this machine could begin");
+            if let Some(signal) = self.signals.pending().find(|signal| signal.is_to_stop()) {
+                return Ok(signal.exit_code());
+            }
+        }
+        (self.situation.has_begun, self.situation.is_command_running) = (true, true);
+        self.attendee.report(Stage::Running);
+        let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
+        let outcome = match self.await_command(&mut keeper) {
+            Ok(Ending { code, was_signalled: false }) => {
+                self.serve_the_others(code);
+                Ok(code)
+            }
+            Ok(Ending { code, was_signalled: true }) => Ok(code),
+            Err(error) => {
+                self.attendee.report(Stage::Broken(format!("{error:#}")));
+                self.stop_command(keeper)?;
+                Err(error)
+            }
+        };
+        if let Some(path) = self.report_path() {
+            self.write_report(path)
+                .unwrap_or_else(|error| logging::warning(&format!("no report: {error:#}")));
+        }
+        outcome
+    }
+
+    fn report_path(&self) -> Option<&'a Path> {
+        self.launch.args.report.as_deref().filter(|_| self.start.roles.has_first_master())
+    }
+
+    fn ask_for_status(&mut self) {
+        let security = self.launch.args.security.load(&[Role::Operator]).ok();
+        self.take_status(
+            security.and_then(|security| self.record.ask_leader(&security, &ToMaster::AskStatus)),
+        );
+    }
+
+    /// A standby knows no epochs, and may lead for a moment as the others leave.
+    fn take_status(&mut self, status: Option<Status>) {
+        let progress = |status: &Status| status.epochs.last().map(|figures| figures.serial);
+        self.status = [self.status.take(), status].into_iter().flatten().max_by_key(progress);
+    }
+
+    fn write_report(&mut self, path: &Path) -> Result<()> {
+        let recorded = FileLedger::read(&self.launch.folder.node_dir(Role::Master)).ok().flatten();
+        self.take_status(recorded.map(|record| record.status()));
+        self.ask_for_status();
+        let page = report::render(self.status.as_ref().context("no master has answered")?)?;
+        write_output(path, page.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn variables(&self) -> Result<Vec<(&'static str, String)>> {
+        let mut variables = self.launch.place.variables_for_torchrun();
+        variables.retain(|(name, _)| env::var_os(name).is_none());
+        variables.push(("RESHUFFLE_SOCKET", path_text(&self.launch.folder.socket)?));
+        // Lets ranks tell that they are of separate launches.
+        variables.push(("RESHUFFLE_LAUNCH_ID", self.start.head.to_string()));
+        // For a command that changes its user.
+        variables.push(("RESHUFFLE_WORKER_USER", geteuid().as_raw().to_string()));
+        // Ties a checkpoint to its job.
+        variables.push(("RESHUFFLE_JOB_ID", self.start.job.id.to_string()));
+        variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
+        Ok(variables)
+    }
+
+    /// One turn of every wait. Fails if the launch cannot go on.
+    fn tend(&mut self) -> Result<()> {
+        match self.attendee.next() {
+            Some(FromHead::Abort(line)) => bail!(line),
+            None if self.start.needs_the_head => {
+                ensure!(!self.attendee.is_head_gone(), "the master's machine has left the launch");
+                let is_lost = self.attendee.silence() >= self.launch.args.launch_timeout;
+                ensure!(!is_lost, "the master's machine has been silent for --launch-timeout");
+            }
+            _ => {}
+        }
+        self.situation.roll.clone_from(self.attendee.roll());
+        // A disk that refuses these is the nodes' to report.
+        _ = self.record_handovers();
+        _ = self.launch.folder.restore_marks(&self.record);
+        self.nodes.keep_running()?;
+        self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
+        let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
+        let verdict = self.stalls.verdict(self.attendee.now(), &look, &self.situation);
+        self.take_look(look);
+        verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
+    }
+
+    /// Keeps in the folder what a later launch needs to know whose vote this machine takes with it.
+    fn record_handovers(&mut self) -> io::Result<()> {
+        let handovers = max_by_key(&self.situation.roll.handovers, &self.record.handovers, |it| it.len());
+        let voted_after = if self.has_voted { self.start.handovers.len() } else { self.record.voted_after };
+        if (handovers.len(), voted_after) != (self.record.handovers.len(), self.record.voted_after) {
+            let record = LastLaunch { handovers: handovers.clone(), voted_after, ..self.record.clone() };
+            self.launch.folder.record(&record)?;
+            self.record = record;
+        }
+        Ok(())
+    }
+
+    fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
+        self.has_told_of_end = has_told_of_end;
+        self.take_status(status);
+        self.has_voted |= reports.iter().any(|report| report.has_vote);
+        let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
+        self.awaited.clone_from(&best.awaited);
+        let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
+        self.have_all_ended =
+            reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
+        if !self.have_all_ended {
+            self.others_ran_at = self.attendee.now();
+        }
+    }
+
+    fn await_command(&mut self, keeper: &mut Keeper) -> Result<Ending> {
+        let (mut was_signalled, mut failure) = (false, None);
+        loop {
+            if let Err(error) = self.tend() {
+                failure.get_or_insert((error, self.attendee.now()));
+            }
+            for received in self.signals.pending() {
+                keeper.signal(received.signal);
+                was_signalled |= received.is_to_stop();
+            }
+            if let Some(code) = keeper.exit_code(self.nodes.pids())? {
+                return Ok(Ending { code, was_signalled });
+            }
+            // A command that has been told to stop may be saving a checkpoint. Or it has ignored that, long ago.
+            let grace = if was_signalled { self.launch.args.launch_timeout } else { Duration::ZERO };
+            if let Some((error, _)) = failure.take_if(|(_, since)| self.attendee.now() >= *since + grace) {
+                return Err(error);
+            }
+        }
+    }
+
+    /// A signal does not hurry it: when all machines are stopped, ours may come just after the head has left.
+    fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
+        keeper.signal(Signal::TERM);
+        let deadline = Instant::now() + STOP_WITHIN;
+        while keeper.exit_code(self.nodes.pids())?.is_none() {
+            self.attendee.next();
+            if Instant::now() >= deadline {
+                keeper.kill();
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the nodes running for as long as other machines' commands do.
+    fn serve_the_others(&mut self, code: u8) {
+        if self.report_path().is_some() {
+            self.ask_for_status();
+        }
+        let is_for_good = code == 0 || self.launch.place.machines.is_fixed();
+        (self.situation.is_command_running, self.situation.has_ended) = (false, is_for_good);
+        self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
+        if !is_for_good {
+            // So that it can be evicted, if the launcher goes on without this machine.
+            self.nodes.stop_worker();
+        }
+        // The masters must not take this machine for lost, and go on without it.
+        let must_tell = code != 0 && is_for_good && self.launch.evicts();
+        while self.may_be_needed(code) || must_tell && !self.has_told_of_end {
+            if let Err(error) = self.tend() {
+                logging::warning(&format!("{error:#}"));
+                return self.attendee.leave(Stage::Broken(format!("{error:#}")));
+            }
+            if self.signals.pending().any(|signal| signal.is_to_stop()) {
+                return;
+            }
+        }
+    }
+
+    /// The head says. If that is lost and the job goes on, the masters do.
+    fn may_be_needed(&self, code: u8) -> bool {
+        let (silence, has_nodes) = (self.attendee.silence(), !self.start.roles.is_empty());
+        if self.attendee.is_dismissed() {
+            return false;
+        }
+        if code != 0 || self.start.needs_the_head && !has_nodes {
+            return silence < LEAVE_WITHIN;
+        }
+        let patience = match has_nodes && !self.have_all_ended {
+            true => self.launch.args.job.evict_after.max(ALL_ENDED_AFTER),
+            false => ALL_ENDED_AFTER,
+        };
+        silence.min(self.attendee.now() - self.others_ran_at) < patience
+    }
+}
+
+struct Ending {
+    code: u8,
+    was_signalled: bool,
+}

@@ -1,0 +1,295 @@
+//! What the master knows of each node.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use reshuffle_node::{
+    LinkId, Time,
+    machine::ms,
+    needs_pages::{NeedsQueue, PartialNeeds},
+};
+use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
+use reshuffle_wire::{
+    control::{
+        GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
+        WorkerReport,
+    },
+    election::{Ballot, Restart, RoundId, Voided, Voter},
+    frame::Incarnation,
+    status::Presence,
+};
+
+/// Five missed heartbeats.
+pub const SILENT_AFTER: Duration = ms(1000);
+/// After a silence, the messages that had queued up meanwhile are read within this.
+const BACKLOG_TAKES: Duration = ms(400);
+/// Giving up on a sender or a relay wastes some bytes, so they are given longer.
+pub const NODE_GONE_AFTER: Duration = ms(3000);
+
+/// Who is at the other end of a link.
+pub enum Caller {
+    Worker(String),
+    /// A sender or a relay.
+    Node,
+    /// Claims the name of a worker that is still connected.
+    Challenger(Box<Applicant>),
+}
+
+/// A worker that has said hello, and has no slot yet.
+pub struct Applicant {
+    pub name: String,
+    pub incarnation: Incarnation,
+    pub folder_secret: u64,
+    pub disk: DiskLimit,
+    /// Its disk has served this job.
+    pub knows_the_job: bool,
+    pub votes: Votes,
+    pub heard_at: Time,
+}
+
+/// One for every member, and for every other worker that is connected.
+pub struct WorkerSlot {
+    /// Its place in the roster, if it is a member.
+    pub index: Option<WorkerIx>,
+    pub link: Option<LinkId>,
+    /// Of the process last seen under this name.
+    pub incarnation: Option<Incarnation>,
+    pub folder_secret: Option<u64>,
+    /// The secret of the folder before, and until when that may take the name back. Nothing is released until then.
+    pub kept_for: Option<(u64, Time)>,
+    pub disk: DiskLimit,
+    pub store_identity: Option<u64>,
+    pub heard_at: Time,
+    /// Until then its last report may be an old one from before a silence, with later ones queued behind it.
+    pub backlog_until: Option<Time>,
+    pub noted_silent: bool,
+    /// Until then the name counts as claimed by a second process, which keeps trying.
+    pub contested_until: Time,
+    /// How much of the time since it was heard counts towards its eviction.
+    pub silence: Duration,
+    /// When that count last began anew.
+    pub silent_since: Time,
+    pub rights: VotingRights,
+    /// These last no longer than the link. So nothing is ever coded against a disk but on the word
+    /// of the process that has it open, which has hashed what it reports.
+    pub report: Option<WorkerReport>,
+    pub needs: Option<Arc<Needs>>,
+    /// The last that its trainers asked to resume from.
+    pub checkpoint: Option<Checkpoint>,
+    pub told: Told,
+    pub votes: Votes,
+    pub asked_at: Time,
+}
+
+/// A worker's place in the electorate, kept in its slot so that counting needs no names.
+#[derive(Clone, Copy, Default)]
+pub struct VotingRights {
+    pub is_voter: bool,
+    pub is_required: bool,
+}
+
+/// One worker's votes. They last no longer than its link.
+#[derive(Default)]
+pub struct Votes {
+    /// In which run and by which round, if it has.
+    pub caught_up_in: Option<(RunId, RoundId)>,
+    pub knows_other_masters: bool,
+    /// The run that its folder was of as it came, or that an operator has since said to go on with.
+    pub brought_run: Option<RunId>,
+    /// How far its copy of the record had got as it came.
+    pub brought_progress: Option<Progress>,
+    /// In that copy, an operator had left under half of the voters.
+    pub brought_a_few: bool,
+    /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
+    pub is_cleared: bool,
+    /// The last process to vote under its name may have had another folder, and so may still run.
+    pub may_have_a_twin: bool,
+    /// As [`Voter::was_turned_away`].
+    pub was_turned_away: bool,
+    /// The last rounds in which it was polled, and has answered.
+    pub polled: u64,
+    pub answered: u64,
+}
+
+impl Votes {
+    pub fn of(voter: &Voter) -> Self {
+        let caught_up_in = voter.is_caught_up.then_some(voter.caught_up_in);
+        let Voter { knows_other_masters, was_turned_away, .. } = *voter;
+        Self { caught_up_in, knows_other_masters, was_turned_away, ..Self::default() }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up_in.is_some()
+    }
+
+    /// Whether no other master that the worker lists can know better than this one.
+    pub fn rules_out_other_masters(&self) -> bool {
+        self.is_cleared || !self.knows_other_masters
+    }
+
+    pub fn answer(&mut self, round: u64) {
+        self.answered = round.min(self.polled);
+    }
+}
+
+/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress, whether it has heard of another, and whether it is unproven.
+type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool, bool)>);
+
+/// What a link has carried so far.
+#[derive(Default)]
+pub struct Told {
+    /// When the node said hello.
+    pub hello_at: Time,
+    pub welcome: bool,
+    /// The last other process to claim the worker's name, until the worker has shown that it outlived that claim.
+    pub unanswered_challenge: Option<LinkId>,
+    pub standing: Option<StandingKey>,
+    pub relays: Vec<RelayAddress>,
+    /// The number of the first change of a worker's address that it has not carried.
+    pub addresses: u64,
+    pub directive: Option<DirectiveKey>,
+    pub stream_over: Option<GoalId>,
+    pub fetch_the_rest: Option<GoalId>,
+    /// The last segments that the worker was told have crossed the link.
+    pub crossed: Range<u32>,
+    pub assignment: Option<RelayAssignment>,
+    pub waiting_for: String,
+    /// To a sender: the needs for its goal that are still to go.
+    pub unsent_needs: NeedsQueue<WorkerIx>,
+    /// From a worker.
+    pub partial_needs: PartialNeeds,
+    /// Alternates, so that a quiet link carries a word every other time that the master speaks.
+    pub is_heartbeat_due: bool,
+}
+
+/// A node is sent a new directive whenever one of these changes.
+#[derive(Clone, Copy, PartialEq)]
+pub struct DirectiveKey {
+    /// And whether it is sealed.
+    pub roster: (RosterKey, bool),
+    pub progress: Progress,
+    pub goal: Option<GoalId>,
+}
+
+pub struct Node {
+    pub name: String,
+    pub incarnation: Incarnation,
+    pub kind: NodeKind,
+    pub heard_at: Time,
+    pub told: Told,
+}
+
+pub enum NodeKind {
+    Sender(SenderReport),
+    Relay { address: String },
+}
+
+impl NodeKind {
+    /// Where workers dial it for the stream, if that is its part under this transport.
+    pub fn address_for_workers(&self, uses_relays: bool) -> Option<&String> {
+        match self {
+            Self::Sender(report) => report.address.as_ref().filter(|_| !uses_relays),
+            Self::Relay { address } => Some(address).filter(|_| uses_relays),
+        }
+    }
+
+    pub fn role(&self) -> &'static str {
+        match self {
+            Self::Sender(_) => "sender",
+            Self::Relay { .. } => "relay",
+        }
+    }
+}
+
+impl WorkerSlot {
+    pub fn new(now: Time) -> Self {
+        Self {
+            index: None,
+            link: None,
+            incarnation: None,
+            folder_secret: None,
+            kept_for: None,
+            disk: DiskLimit::default(),
+            store_identity: None,
+            heard_at: now,
+            backlog_until: None,
+            noted_silent: false,
+            contested_until: Time::ZERO,
+            silence: Duration::ZERO,
+            silent_since: now,
+            rights: VotingRights::default(),
+            report: None,
+            needs: None,
+            checkpoint: None,
+            told: Told::default(),
+            votes: Votes::default(),
+            asked_at: now,
+        }
+    }
+
+    /// Enough of the folder's secret to tell it from another's, and too little to guess the rest.
+    pub fn folder_mark(&self) -> u32 {
+        self.folder_secret.map_or(0, |secret| (secret >> 40) as u32)
+    }
+
+    /// Says that its present process has had the name since this round.
+    pub fn restart(&self, name: &str, round: RoundId) -> Option<Restart> {
+        Some(Restart(name.into(), self.incarnation?, round, self.folder_mark()))
+    }
+
+    pub fn presence(&self, now: Time) -> Presence {
+        match self.link {
+            None => Presence::Absent,
+            Some(_) if now >= self.heard_at + SILENT_AFTER => Presence::Silent,
+            Some(_) => Presence::Live,
+        }
+    }
+
+    pub fn is_live(&self, now: Time) -> bool {
+        self.presence(now) == Presence::Live
+    }
+
+    /// No time before now counts towards its eviction, not even what this master has yet to count.
+    pub fn forgive_silence(&mut self, now: Time) {
+        (self.silence, self.silent_since) = (Duration::ZERO, now);
+    }
+
+    /// The worker or this master has been away. A wait that has begun is not prolonged, so it ends however slow they are.
+    pub fn expect_backlog(&mut self, now: Time) {
+        self.backlog_until.get_or_insert(now + BACKLOG_TAKES);
+    }
+
+    /// Whether its last report is how things stand.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        self.is_live(now) && self.backlog_until.is_none()
+    }
+
+    pub fn progress(&self, goal: GoalId) -> Option<GoalProgress> {
+        self.report.as_ref()?.progress.filter(|progress| progress.goal == goal)
+    }
+
+    pub fn is_ready(&self, goal: GoalId) -> bool {
+        self.progress(goal).is_some_and(|progress| progress.ready.is_some())
+    }
+}
+
+impl Told {
+    pub fn nothing(hello_at: Time) -> Self {
+        Self { hello_at, ..Self::default() }
+    }
+
+    pub fn has_goal(&self, goal: GoalId) -> bool {
+        self.directive.is_some_and(|told| told.goal == Some(goal))
+    }
+}
+
+/// A caller's words end up in the record, so their length is ours to choose, and on terminals, which they must not steer.
+pub fn clipped(text: String) -> String {
+    let text = text.replace(char::is_control, " ");
+    // Enough for two long paths and a remedy.
+    if text.len() <= 1000 {
+        return text;
+    }
+    // Half of a worker's name may be another's.
+    let start: String = text.chars().take(1000).collect();
+    format!("{} ...", start.rsplit_once(' ').map_or(&*start, |(words, _)| words))
+}

@@ -1,0 +1,175 @@
+//! Releasing an epoch while its slices still arrive.
+//!
+//! An early release is proposed, voted on and saved like any other. What differs is the goal that follows it:
+//! the same one, with the same stream, until every slice is whole. Meanwhile the job *is filling*.
+
+use std::time::Duration;
+
+use reshuffle_node::{Outbox, Time, machine::ms};
+use reshuffle_plan::{Portion, Stream};
+use reshuffle_wire::{
+    control::{EarlyStart, Goal, Order, Release},
+    status::EventKind,
+};
+
+use super::{Master, callers::WorkerSlot, segments::SegmentScheduler};
+
+/// With no more than this share of the slices missing, the layout is worth finishing, and coding against. With
+/// more, a plain stream to the next epoch costs about the same, and that epoch can start early too.
+pub(super) const NEARLY_WHOLE: f64 = 0.1;
+
+/// A read for another segment, or for one that a dead sender had, waits behind all that senders have in hand.
+/// So each has only this much of a stream in reading order, and at most half a second of the link.
+const IN_HAND_BYTES: u64 = 64 << 20;
+
+/// Chunks of which nothing is wanted finish at once, so a sender may seem late for a moment.
+const LATE_FOR: Duration = ms(1000);
+
+impl Master {
+    /// How the coming goal stands to an early start. The stream goes in reading order as soon as the first member
+    /// asks for that, so that it need not begin again when the last one does. While members differ it stays as
+    /// it is, since there will be no early start, and to begin again would send twice what is on its way.
+    pub(super) fn early_start(&self) -> Option<EarlyStart> {
+        if self.record.state.is_filling {
+            return Some(EarlyStart::Released);
+        }
+        let coming = self.record.state.coming()?;
+        let askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot));
+        let wishes: Vec<_> = askers.map(|(_, slot)| slot.asks_early()).collect();
+        let is_asked = match (wishes.contains(&true), wishes.contains(&false)) {
+            (true, false) => true,
+            (false, true) => false,
+            _ => self.goal().is_some_and(|goal| goal.epoch == coming.epoch && goal.early_start.is_some()),
+        };
+        let is_jump = match self.stream_to(&coming) {
+            Stream::Fill | Stream::Owners | Stream::Rest => true,
+            Stream::Everything | Stream::Exchange => {
+                coming.checkpoint.is_some() || !self.follows_the_layout(coming.epoch)
+            }
+            Stream::Step => false,
+        };
+        (is_asked && is_jump).then_some(EarlyStart::Asked)
+    }
+
+    /// Whether the goal has a release before it whose slices came whole, or nearly.
+    pub(super) fn begins_from_whole_slices(&self) -> bool {
+        let serial = self.record.state.open_serial() - 1;
+        let figures = self.record.epochs.iter().rev().take(2).find(|figures| figures.serial == serial);
+        serial > 0 && figures.is_none_or(|figures| figures.missing_share <= NEARLY_WHOLE)
+    }
+
+    /// Whether the goal may be released before its slices are whole. It takes every trainer's wish, since the
+    /// others were promised that all slices are there.
+    pub(super) fn may_start_early(&self, goal: Goal) -> bool {
+        let agrees = |slot: &WorkerSlot| {
+            let can_hold_slice = slot.report.as_ref().is_some_and(|report| !report.is_blocked);
+            slot.asks_early() && slot.progress(goal.id).is_some() && can_hold_slice
+        };
+        goal.early_start.is_some() && self.members().all(|(_, slot)| agrees(slot))
+    }
+
+    /// Keeps the goal and its stream going past their early release. `goal_was` is what was coming until then.
+    pub(super) fn begin_filling(&mut self, goal_was: Option<Portion>) {
+        let state = &mut self.record.state;
+        (state.is_filling, state.jump) = (true, state.release.as_ref().map(Release::portion));
+        for report in self.workers.values_mut().filter_map(|slot| slot.report.as_mut()) {
+            report.progress = None;
+        }
+        // A master that completes another's release may have been working towards something else.
+        self.delivery.take_if(|delivery| goal_was != state.jump || delivery.goal.early_start.is_none());
+        if let Some(delivery) = &mut self.delivery {
+            delivery.goal.early_start = Some(EarlyStart::Released);
+        }
+    }
+
+    /// Closes the epoch's figures and frees the link for the next, once every slice is whole. The stream is cut
+    /// short if the members have changed, or if nobody reads any more and it is not worth finishing. Trainers
+    /// that still read then have their samples fetched as they go.
+    pub(super) fn end_filling_if_due(&mut self, now: Time, out: &mut Outbox) {
+        let state = &self.record.state;
+        let Some(release) = state.release.as_ref().filter(|_| state.is_filling) else { return };
+        let goal = self.under_way().map(|delivery| delivery.goal.id);
+        let progress: Vec<_> = self.members().filter_map(|(_, slot)| slot.progress(goal?)).collect();
+        let all_have_reported = progress.len() == self.members().count();
+        let held: u64 = progress.iter().map(|it| u64::from(it.held_samples)).sum();
+        let wanted: u64 = progress.iter().map(|it| u64::from(it.slice_samples)).sum();
+        let missing_share = 1.0 - held as f64 / wanted.max(1) as f64;
+
+        let asks = || self.members().map(|(_, slot)| self.requested(slot));
+        let serves_the_next = missing_share <= NEARLY_WHOLE
+            && asks().any(|ask| ask == release.epoch.checked_add(1).map(Portion::from));
+        // Only senders could make up for an exchange that was cut short.
+        let is_worth_finishing =
+            serves_the_next || self.goal().is_some_and(|goal| goal.stream == Stream::Exchange);
+        let cause = if release.members != state.roster.members {
+            Some("the members have changed")
+        } else if all_have_reported && progress.iter().all(|it| it.ready.is_some()) {
+            None
+        } else if all_have_reported && asks().all(|ask| ask.is_some()) && !is_worth_finishing {
+            Some("trainers have moved on")
+        } else {
+            return;
+        };
+
+        let (serial, epoch) = (release.serial, release.epoch);
+        if let Some(figures) = self.record.epochs.last_mut().filter(|last| last.serial == serial) {
+            figures.filling_s = (now.as_secs_f64() - figures.released_unix_s).max(0.0);
+            figures.period_s += figures.filling_s;
+            figures.missing_share = cause.map_or(0.0, |_| missing_share);
+            figures.uncoded_bytes = progress.iter().filter_map(|it| it.ready).fold(0, u64::saturating_add);
+            self.accounts.close(figures);
+            tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "filled");
+        }
+        if let Some(cause) = cause {
+            let line = format!("{cause}, so the stream of epoch {epoch} was cut short");
+            self.record.note_as(EventKind::Recovery, now, line);
+        }
+        (self.record.state.is_filling, self.record.state.jump, self.delivery) = (false, None, None);
+        self.save(out);
+    }
+
+    pub(super) fn scheduler_in_reading_order(&self) -> SegmentScheduler {
+        let (state, link) = (&self.record.state, &self.record.link);
+        let in_hand_bytes =
+            link.bits_per_second.map_or(IN_HAND_BYTES, |bits| IN_HAND_BYTES.min(bits / 8 / 2));
+        let slice_samples = state.spec.sizes.samples().div_ceil(state.roster.members.count());
+        SegmentScheduler::in_reading_order(state.spec.sizes.bytes(), slice_samples, in_hand_bytes)
+    }
+
+    /// Turns the stream to the segments that trainers wait for, or will read first, and takes those away from a
+    /// sender that is late with them.
+    pub(super) fn follow_the_reads(&mut self, now: Time, awaited: &[u32]) {
+        let Some(delivery) = &mut self.delivery else { return };
+        let late = delivery.segments.late_with(awaited);
+        delivery.segments.go_on_from(awaited.iter().copied());
+        delivery.late.run_while(now, !late.is_empty());
+        if delivery.late.has_run_for(now, LATE_FOR) {
+            self.take_work_back(|link| late.contains(link));
+        }
+    }
+
+    /// Tells each worker whose trainer waits for a segment that has already crossed the link.
+    pub(super) fn tell_of_crossed_segments(&mut self, out: &mut Outbox) {
+        let (Some(goal), Some(delivery)) = (self.goal(), &self.delivery) else { return };
+        if goal.early_start != Some(EarlyStart::Released) {
+            return;
+        }
+        let mut orders = Vec::new();
+        for slot in self.workers.values_mut() {
+            if let Some((link, progress)) = slot.link.zip(slot.progress(goal.id))
+                && let Some(awaited) = progress.awaited_segment.filter(|it| !slot.told.crossed.contains(it))
+                && let Some(segments) = delivery.segments.sent_around(awaited)
+            {
+                slot.told.crossed = segments.clone();
+                orders.push((link, Order::Crossed { goal: goal.id, segments }));
+            }
+        }
+        self.send_orders(orders, out);
+    }
+}
+
+impl WorkerSlot {
+    pub(super) fn asks_early(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.asks_early)
+    }
+}

@@ -1,0 +1,131 @@
+//! Giving a worker its slot. If another process holds the name, it decides whether the newcomer is a
+//! restart or a mistake.
+
+use std::time::Duration;
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_wire::{control::Order, status::EventKind};
+
+use super::{
+    Master,
+    callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot},
+};
+
+/// Several times as long as a worker takes to try again.
+const CONTESTED_FOR: Duration = ms(3000);
+/// Time enough for a supervisor to restart a worker.
+const NAME_IS_KEPT_FOR: Duration = ms(10_000);
+pub const CONTESTED: &str =
+    "a second process, whose disk has served this job, claims this name; stop the wrong one";
+
+impl Master {
+    /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
+    ///
+    /// A holder that was once turned away has only stood in, so it makes way for one that has served the job. So
+    /// does any holder for the folder that the name is [kept for](WorkerSlot::kept_for).
+    pub(super) fn admit_or_challenge(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        applicant: Applicant,
+        out: &mut Outbox,
+    ) {
+        let Some(slot) = self.workers.get(&applicant.name) else {
+            return self.admit(now, link, applicant, out);
+        };
+        let is_holder = slot.incarnation == Some(applicant.incarnation)
+            && slot.folder_secret == Some(applicant.folder_secret);
+        let comes_back = slot.kept_for.is_some_and(|(secret, _)| secret == applicant.folder_secret)
+            || applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
+        if is_holder || comes_back || slot.link.is_none() {
+            return self.admit(now, link, applicant, out);
+        }
+        self.challenge(&applicant.name, link, out);
+        self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
+        self.on_challenger_message(now, link);
+    }
+
+    /// Asks the process that has the name to show that it lives.
+    fn challenge(&mut self, name: &str, challenger: LinkId, out: &mut Outbox) {
+        let Some(slot) = self.workers.get_mut(name) else { return };
+        let Some(holder) = slot.link else { return };
+        slot.told.unanswered_challenge = Some(challenger);
+        self.order(holder, Order::Ping { number: challenger.0 }, out);
+    }
+
+    /// A process that waits to take the place of a silent one shows that the machine is there.
+    pub(super) fn on_challenger_message(&mut self, now: Time, link: LinkId) {
+        let Some(Caller::Challenger(applicant)) = self.callers.get_mut(&link) else { return };
+        applicant.heard_at = now;
+        if let Some(slot) = self.workers.get_mut(&applicant.name) {
+            slot.forgive_silence(now);
+        }
+    }
+
+    fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
+        let Applicant { name, incarnation, folder_secret, disk, votes, heard_at, .. } = applicant;
+        // All workers have one key, so a newcomer may be an impostor that is quicker than a restart.
+        if let Some(slot) = self.workers.get_mut(&name).filter(|_| self.sealer.id().is_some()) {
+            let until = slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after);
+            let last = slot.folder_secret.filter(|_| slot.link.is_none()).map(|secret| (secret, until));
+            slot.kept_for = slot.kept_for.or(last).filter(|(secret, _)| *secret != folder_secret);
+        }
+        if let Some(old) = self.workers.get(&name).and_then(|slot| slot.link) {
+            self.hang_up(now, old, out);
+        }
+        let slot = self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
+        if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
+            self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
+        }
+        (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
+        (slot.folder_secret, slot.contested_until) = (Some(folder_secret), Time::ZERO);
+        (slot.told, slot.votes) = (Told::nothing(now), votes);
+        slot.rights = self.electorate.rights(&name);
+        slot.forgive_silence(now);
+        let rivals = self
+            .callers
+            .iter()
+            .filter(|(_, caller)| matches!(caller, Caller::Challenger(it) if it.name == name));
+        for rival in rivals.map(|(&rival, _)| rival).collect::<Vec<_>>() {
+            self.challenge(&name, rival, out);
+        }
+        self.callers.insert(link, Caller::Worker(name));
+        self.review_catch_ups();
+    }
+
+    /// Refuses the second of two processes with one name.
+    /// The first has answered since the second came. Heartbeats would not prove that it lives, as a dead
+    /// process's can arrive late.
+    ///
+    /// One that has served the job may be the real one, so it is not made to exit.
+    pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
+        let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { return };
+        let Some(slot) = self.workers.get_mut(name).filter(|_| applicant.name == name) else { return };
+        if !applicant.knows_the_job {
+            let line = format!("a worker named {name} is already running; give this one another --name");
+            return self.answer_and_close(now, link, Order::Refused(line), out);
+        }
+        if std::mem::replace(&mut slot.contested_until, now + CONTESTED_FOR) <= now {
+            self.record.note(now, format!("worker {name}: {CONTESTED}"));
+        }
+        let line = format!("another process has the name {name} there; stop the wrong one");
+        // It may have lost its vote, and must not use that at a master that does not know.
+        self.order(link, Order::Standing(self.standing(now)), out);
+        self.order(link, Order::NameIsTaken, out);
+        self.answer_and_close(now, link, Order::WrongJob(line), out);
+    }
+
+    /// Admits challengers whose namesake is gone or has fallen silent.
+    pub(super) fn admit_challengers(&mut self, now: Time, out: &mut Outbox) {
+        let challengers = self.callers.iter().filter(|(_, caller)| matches!(caller, Caller::Challenger(_)));
+        for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
+            let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { continue };
+            let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
+            if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
+                && let Some(Caller::Challenger(applicant)) = self.callers.remove(&link)
+            {
+                self.admit(now, link, *applicant, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Dividing the cap among the relays. One that cannot pass on all of its share would leave that much of the
+//! link idle, so it yields some to the others, and wins it back slowly while it keeps up.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_node::{LinkId, Time, machine::ms};
+
+const WEIGH_EVERY: Duration = ms(100);
+const WHEN_HINDERED: f64 = 0.93;
+const OTHERWISE: f64 = 1.01;
+/// Repairs and fetches cannot go round a slow relay, so it must keep something.
+const LEAST_WEIGHT: f64 = 0.125;
+
+#[derive(Default)]
+pub struct RelayRates {
+    relays: BTreeMap<LinkId, Weight>,
+    weigh_at: Time,
+}
+
+struct Weight {
+    /// The greatest is 1.
+    weight: f64,
+    /// Since the last weighing.
+    was_hindered: bool,
+}
+
+impl RelayRates {
+    pub fn join(&mut self, relay: LinkId) {
+        self.relays.insert(relay, Weight { weight: 1.0, was_hindered: false });
+    }
+
+    pub fn leave(&mut self, relay: LinkId) {
+        self.relays.remove(&relay);
+    }
+
+    /// Makes all shares equal again.
+    pub fn level(&mut self) {
+        for claim in self.relays.values_mut() {
+            claim.weight = 1.0;
+        }
+    }
+
+    pub fn hindered(&mut self, relay: LinkId) {
+        if let Some(claim) = self.relays.get_mut(&relay) {
+            claim.was_hindered = true;
+        }
+    }
+
+    /// Moves rate away from the relays that were hindered since the last call.
+    /// If all are hindered the cause lies elsewhere, and the shares stay as they are.
+    pub fn weigh(&mut self, now: Time) {
+        if now < self.weigh_at {
+            return;
+        }
+        self.weigh_at = now + WEIGH_EVERY;
+        for claim in self.relays.values_mut() {
+            let factor = if std::mem::take(&mut claim.was_hindered) { WHEN_HINDERED } else { OTHERWISE };
+            claim.weight = (claim.weight * factor).min(1.0);
+        }
+        let greatest = self.relays.values().map(|claim| claim.weight).fold(0.0, f64::max);
+        for claim in self.relays.values_mut() {
+            claim.weight = (claim.weight / greatest).max(LEAST_WEIGHT);
+        }
+    }
+
+    /// The relay's part of the cap.
+    /// Together they are never more than the cap.
+    pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
+        let parts = |claim: &Weight| (claim.weight * 1024.0) as u128;
+        let all: u128 = self.relays.values().map(parts).sum();
+        self.relays.get(&relay).map_or(0, |claim| (u128::from(cap) * parts(claim) / all) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAP: u64 = 4000;
+
+    /// Relays that can pass on so much each. Returns what they carry, on average, after ten seconds.
+    fn carried(shares: &mut RelayRates, abilities: [u64; 4]) -> u64 {
+        let step = |_| {
+            let given = [0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP));
+            assert!(given.iter().sum::<u64>() <= CAP);
+            let swamped = (0..4).filter(|&relay| given[relay] > abilities[relay]);
+            swamped.for_each(|relay| shares.hindered(LinkId(relay as u64)));
+            shares.weigh(shares.weigh_at);
+            given.iter().zip(abilities).map(|(&given, ability)| given.min(ability)).sum::<u64>()
+        };
+        (0..200).map(step).collect::<Vec<_>>()[100..].iter().sum::<u64>() / 100
+    }
+
+    #[test]
+    fn the_link_stays_full_as_the_relays_speeds_change() {
+        let mut shares = RelayRates::default();
+        (0..4).for_each(|relay| shares.join(LinkId(relay)));
+        for abilities in [[300, 1500, 1500, 1500], [1600, 800, 900, 1100], [1000, 2000, 500, 1000]] {
+            assert!(carried(&mut shares, abilities) >= CAP * 98 / 100, "{abilities:?}");
+        }
+    }
+
+    #[test]
+    fn levelling_forgets_who_was_hindered() {
+        let mut shares = RelayRates::default();
+        (0..4).for_each(|relay| shares.join(LinkId(relay)));
+        carried(&mut shares, [0, 2000, 2000, 2000]);
+        shares.level();
+        assert_eq!(shares.of(LinkId(0), CAP), 1000);
+    }
+
+    #[test]
+    fn slow_workers_leave_the_shares_equal() {
+        let mut shares = RelayRates::default();
+        (0..4).for_each(|relay| shares.join(LinkId(relay)));
+        carried(&mut shares, [0; 4]);
+        assert_eq!([0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP)), [1000; 4]);
+    }
+}

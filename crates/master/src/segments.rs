@@ -1,0 +1,339 @@
+//! Handing a stream's segments to senders, a few at a time, so that a fast sender takes more and a dead
+//! one's are soon taken by the others.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use reshuffle_node::LinkId;
+use reshuffle_plan::SEGMENTS;
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const MAX_CHUNK_SEGMENTS: u64 = 64;
+const CHUNKS_A_SENDER: u64 = 24;
+/// With fewer, a sender would stand idle between them.
+const LEAST_CHUNKS_A_SENDER: u64 = 2;
+
+pub struct SegmentScheduler {
+    chunk_segments: u32,
+    chunks_a_sender: usize,
+    /// The segments that no sender has been given. They go from `next` on, and then round from the start.
+    fresh: BTreeSet<u32>,
+    next: u32,
+    returned: Vec<Range<u32>>,
+    out: BTreeMap<LinkId, Vec<Chunk>>,
+    sent: BTreeSet<u32>,
+    /// Chunks that each sender has finished, which stands for its speed.
+    finished: BTreeMap<LinkId, u32>,
+    /// In reading order: the senders whose last chunk went at under half of the others' speed. Each would keep
+    /// all trainers waiting, so they are given the segments that will be read last.
+    slow: Option<BTreeSet<LinkId>>,
+    /// The first segments of the chunks that were late when they were taken back.
+    retried: BTreeSet<u32>,
+}
+
+#[derive(Default)]
+struct Chunk {
+    segments: Range<u32>,
+    /// How many chunks the other senders have finished since it was handed out.
+    overtaken: usize,
+    /// What its own sender has sent since then, and the others together.
+    own_bytes: u64,
+    others_bytes: u64,
+}
+
+impl SegmentScheduler {
+    /// `stream_bytes` need only be a rough guess.
+    pub fn new(stream_bytes: u64) -> Self {
+        Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
+    }
+
+    /// For a stream in reading order, of which a sender should have only about `in_hand_bytes` at once.
+    pub fn in_reading_order(stream_bytes: u64, slice_samples: u32, in_hand_bytes: u64) -> Self {
+        // A short slice leaves most segments empty, and a chunk should not be.
+        let chunk_segments = segments_in(CHUNK_BYTES.min(in_hand_bytes / CHUNKS_A_SENDER), stream_bytes)
+            .max(SEGMENTS.div_ceil(slice_samples.max(1)));
+        let chunks = in_hand_bytes / (stream_bytes / u64::from(SEGMENTS / chunk_segments)).max(1);
+        Self {
+            slow: Some(BTreeSet::new()),
+            ..Self::with(chunk_segments, chunks.clamp(LEAST_CHUNKS_A_SENDER, CHUNKS_A_SENDER))
+        }
+    }
+
+    fn with(chunk_segments: u32, chunks_a_sender: u64) -> Self {
+        let (chunks_a_sender, fresh) = (chunks_a_sender as usize, (0..SEGMENTS).collect());
+        let (next, returned, out, sent, finished, slow, retried) = Default::default();
+        Self { chunk_segments, chunks_a_sender, fresh, next, returned, out, sent, finished, slow, retried }
+    }
+
+    /// Moves on, or back, to the first of these segments that no sender has been given.
+    pub fn go_on_from(&mut self, awaited: impl IntoIterator<Item = u32>) {
+        self.next = awaited.into_iter().filter(|it| self.fresh.contains(it)).min().unwrap_or(self.next);
+    }
+
+    pub fn hand_out(&mut self, senders: &[LinkId], segment_limit: u32) -> Vec<(LinkId, Range<u32>)> {
+        let mut handed = Vec::new();
+        loop {
+            let load = |sender: &&LinkId| self.out.get(sender).map_or(0, Vec::len);
+            let with_room = senders.iter().filter(|sender| load(sender) < self.quota(**sender, senders));
+            let Some(&sender) = with_room.min_by_key(load) else { break };
+            let is_slow = (self.slow.as_ref())
+                .is_some_and(|slow| slow.contains(&sender) && senders.iter().any(|it| !slow.contains(it)));
+            let chunk = is_slow.then(|| self.last_fresh_chunk(segment_limit)).flatten();
+            let chunk = chunk.or_else(|| self.returned.pop()).or_else(|| self.fresh_chunk(segment_limit));
+            let Some(chunk) = chunk else { break };
+            self.out.entry(sender).or_default().push(Chunk { segments: chunk.clone(), ..Chunk::default() });
+            handed.push((sender, chunk));
+        }
+        handed
+    }
+
+    /// The chunks that a sender may have at once. Near the end that is its share, by its speed, of all that
+    /// is unsent, so that a slow sender does not finish long after the rest.
+    fn quota(&self, sender: LinkId, senders: &[LinkId]) -> usize {
+        let speed = |sender| 1 + self.finished.get(sender).map_or(0, |&chunks| chunks as usize);
+        let unsent = self.out.values().map(Vec::len).sum::<usize>()
+            + self.returned.len()
+            + self.fresh.len().div_ceil(self.chunk_segments as usize);
+        (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(self.chunks_a_sender)
+    }
+
+    fn fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
+        let first = *self.fresh.range(self.next..).next().or(self.fresh.first())?;
+        let longest = first..(first + self.chunk_segments).min(segment_limit);
+        self.next = first + longest.take_while(|segment| self.fresh.remove(segment)).count() as u32;
+        (first < self.next).then_some(first..self.next)
+    }
+
+    fn last_fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
+        let last = *self.fresh.range(..self.next).next_back().or(self.fresh.last())?;
+        let longest = (0..=last).rev().take(self.chunk_segments as usize);
+        let first =
+            longest.take_while(|segment| last < segment_limit && self.fresh.remove(segment)).last()?;
+        Some(first..last + 1)
+    }
+
+    pub fn sent(&mut self, sender: LinkId, segments: Range<u32>) {
+        let Some(chunks) = self.out.get_mut(&sender) else { return };
+        let Some(chunk) = chunks.extract_if(.., |chunk| chunk.segments == segments).next() else { return };
+        let was_late = self.is_late(&chunk);
+        if let Some(slow) = &mut self.slow {
+            if was_late {
+                slow.insert(sender);
+            // A chunk that nothing overtook may have been empty, and then says nothing.
+            } else if chunk.overtaken > 0 {
+                slow.remove(&sender);
+            }
+        }
+        self.sent.extend(segments);
+        *self.finished.entry(sender).or_default() += 1;
+        for chunk in self.out.iter_mut().filter(|(peer, _)| **peer != sender).flat_map(|(_, chunks)| chunks) {
+            chunk.overtaken += 1;
+        }
+    }
+
+    /// A sender has sent so many more bytes.
+    pub fn count_bytes(&mut self, sender: LinkId, bytes: u64) {
+        for (&holder, chunks) in &mut self.out {
+            for chunk in chunks {
+                let count = if holder == sender { &mut chunk.own_bytes } else { &mut chunk.others_bytes };
+                *count = count.saturating_add(bytes);
+            }
+        }
+    }
+
+    /// At equal speeds, all that the other senders had in hand would overtake a chunk. Twice that is late, if its
+    /// sender was also at most half as fast as they. Otherwise the chunk is only heavy, and no faster elsewhere.
+    fn is_late(&self, chunk: &Chunk) -> bool {
+        chunk.overtaken > 2 * self.chunks_a_sender * self.others() && self.is_slower(chunk, 2)
+    }
+
+    fn others(&self) -> usize {
+        self.out.len().saturating_sub(1).max(1)
+    }
+
+    fn is_slower(&self, chunk: &Chunk, times: u64) -> bool {
+        chunk.own_bytes <= chunk.others_bytes / (times * self.others() as u64)
+    }
+
+    /// Whether its sender has sent more since than a handful of the others' chunks weigh. To begin again would lose that.
+    /// But it may have slowed to a crawl since.
+    fn is_far_along(&self, chunk: &Chunk) -> bool {
+        let mean_bytes = chunk.others_bytes / chunk.overtaken.max(1) as u64;
+        chunk.own_bytes > mean_bytes.saturating_mul(self.chunks_a_sender as u64) && !self.is_slower(chunk, 4)
+    }
+
+    /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
+    /// to finish: one that is slow to read would be late everywhere, and begin again each time.
+    pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
+        let holds_up = |chunks: &[Chunk]| {
+            let mut awaited =
+                chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
+            awaited.clone().any(|chunk| self.is_late(chunk) && !self.is_far_along(chunk))
+                && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
+        };
+        self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
+    }
+
+    pub fn take_back(&mut self, sender: LinkId) {
+        let chunks = self.out.get(&sender).into_iter().flatten();
+        let late =
+            Vec::from_iter(chunks.filter(|chunk| self.is_late(chunk)).map(|chunk| chunk.segments.start));
+        if let Some(slow) = self.slow.as_mut().filter(|_| !late.is_empty()) {
+            slow.insert(sender);
+            self.retried.extend(late);
+        }
+        let chunks = self.out.remove(&sender).unwrap_or_default();
+        self.returned.extend(chunks.into_iter().rev().map(|chunk| chunk.segments));
+    }
+
+    pub fn senders(&self) -> impl Iterator<Item = LinkId> {
+        self.out.keys().copied()
+    }
+
+    /// The longest run of segments that have been sent and include this one.
+    pub fn sent_around(&self, segment: u32) -> Option<Range<u32>> {
+        let is_sent = |segment: &u32| self.sent.contains(segment);
+        let last = (segment..SEGMENTS).take_while(is_sent).last()?;
+        Some((0..=segment).rev().take_while(is_sent).last()?..last + 1)
+    }
+
+    pub fn share_sent(&self) -> f64 {
+        self.sent.len() as f64 / f64::from(SEGMENTS)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.sent.len() == SEGMENTS as usize
+    }
+}
+
+/// How many segments of a stream make a chunk of about so many bytes.
+fn segments_in(chunk_bytes: u64, stream_bytes: u64) -> u32 {
+    (chunk_bytes * u64::from(SEGMENTS) / stream_bytes.max(1)).clamp(1, MAX_CHUNK_SEGMENTS) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ticks that a stream takes if each sender needs so many for a chunk.
+    fn ticks_for_stream(ticks_a_chunk: &[u32]) -> u32 {
+        let senders: Vec<_> = (0..ticks_a_chunk.len() as u64).map(LinkId).collect();
+        let (mut scheduler, mut ticks) = (SegmentScheduler::new(u64::MAX), 0);
+        while !scheduler.is_over() {
+            ticks += 1;
+            scheduler.hand_out(&senders, SEGMENTS);
+            for (sender, _) in senders.iter().zip(ticks_a_chunk).filter(|(_, each)| ticks % **each == 0) {
+                if let Some(chunk) = scheduler.out[sender].first().map(|it| it.segments.clone()) {
+                    scheduler.sent(*sender, chunk);
+                }
+            }
+        }
+        ticks
+    }
+
+    #[test]
+    fn senders_of_any_speeds_finish_together() {
+        for ticks_a_chunk in [&[1][..], &[1; 4], &[1, 1, 1, 4], &[1, 1, 1, 1, 1, 1, 1, 2]] {
+            let least =
+                f64::from(SEGMENTS) / ticks_a_chunk.iter().map(|&each| 1.0 / f64::from(each)).sum::<f64>();
+            let ticks = ticks_for_stream(ticks_a_chunk);
+            assert!(
+                f64::from(ticks) < 1.02 * least,
+                "{ticks_a_chunk:?}: {ticks} ticks, where {least} would do"
+            );
+        }
+    }
+
+    #[test]
+    fn the_stream_goes_to_where_trainers_wait_and_still_sends_each_segment_once() {
+        let (sender, mut scheduler) = (LinkId(1), SegmentScheduler::in_reading_order(1 << 40, 5000, 0));
+        let mut round = |awaited: &[u32]| {
+            scheduler.go_on_from(awaited.iter().copied());
+            let chunks = scheduler.hand_out(&[sender], SEGMENTS).into_iter().map(|(_, chunk)| chunk);
+            let sent = chunks.inspect(|chunk| scheduler.sent(sender, chunk.clone()));
+            sent.flatten().collect::<Vec<_>>()
+        };
+        assert_eq!(round(&[1022, 1020]), [1020, 1021]);
+        assert_eq!(round(&[1021]), [1022, 1023]);
+        assert_eq!(round(&[]), [0, 1]);
+        assert_eq!(round(&[1, 500]), [500, 501]);
+        let rest = std::iter::repeat_with(|| round(&[])).take_while(|it| !it.is_empty()).flatten();
+        assert!(rest.eq((502..1020).chain(2..500)));
+    }
+
+    #[test]
+    fn a_slow_sender_is_given_what_trainers_read_last_until_it_keeps_up() {
+        let (fast, slow) = (LinkId(1), LinkId(2));
+        let mut scheduler = SegmentScheduler::in_reading_order(1 << 40, 5000, 0);
+        scheduler.hand_out(&[fast, slow], SEGMENTS);
+        let mut next_of = |sender| {
+            scheduler.sent(sender, scheduler.out[&sender][0].segments.clone());
+            scheduler.hand_out(&[fast, slow], SEGMENTS)[0].1.start
+        };
+        assert_eq!([fast; 5].map(&mut next_of), [4, 5, 6, 7, 8]);
+        assert_eq!([slow, slow, fast, slow].map(&mut next_of), [1023, 1022, 9, 10]);
+    }
+
+    #[test]
+    fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_segment_limit() {
+        let (a, b, mut scheduler) = (LinkId(1), LinkId(2), SegmentScheduler::new(0));
+        assert_eq!(scheduler.hand_out(&[a, b], 100), [(a, 0..64), (b, 64..100)]);
+        scheduler.take_back(a);
+        scheduler.sent(a, 0..64);
+        assert_eq!(scheduler.hand_out(&[b], 100), [(b, 0..64)]);
+        let rest = scheduler.hand_out(&[b], SEGMENTS).into_iter().map(|(_, chunk)| chunk);
+        for chunk in rest.chain([0..64, 64..100]) {
+            assert!(!scheduler.is_over());
+            scheduler.sent(b, chunk);
+        }
+        assert!(scheduler.is_over());
+    }
+
+    /// How often the first chunk is taken back if it never ends, while its sender sends so much for each 100
+    /// bytes of another's.
+    fn times_taken_back(holders_bytes: u64) -> u32 {
+        times_taken_back_at(|_| holders_bytes)
+    }
+
+    fn times_taken_back_at(holders_bytes: impl Fn(u32) -> u64) -> u32 {
+        let senders = [LinkId(0), LinkId(1), LinkId(2)];
+        let (mut scheduler, mut times) = (SegmentScheduler::in_reading_order(1 << 30, 1000, 1 << 20), 0);
+        for round in 0..100 {
+            scheduler.hand_out(&senders, SEGMENTS);
+            for sender in senders {
+                let first = scheduler.out[&sender][0].segments.clone();
+                scheduler.count_bytes(sender, if first.contains(&0) { holders_bytes(round) } else { 100 });
+                if !first.contains(&0) {
+                    scheduler.sent(sender, first);
+                }
+            }
+            for sender in scheduler.late_with(&[0]) {
+                scheduler.take_back(sender);
+                times += 1;
+            }
+        }
+        times
+    }
+
+    #[test]
+    fn a_chunk_that_is_slow_everywhere_is_taken_back_only_once() {
+        assert_eq!([0, 40].map(times_taken_back), [1, 1]);
+    }
+
+    #[test]
+    fn a_heavy_chunk_stays_with_a_sender_that_keeps_up() {
+        assert_eq!(times_taken_back(70), 0);
+    }
+
+    #[test]
+    fn a_heavy_chunk_is_not_begun_again_once_much_of_it_has_been_sent() {
+        assert_eq!(times_taken_back(48), 0);
+    }
+
+    #[test]
+    fn a_chunk_is_taken_from_a_sender_that_slows_to_a_crawl_after_much_of_it() {
+        assert_eq!(times_taken_back_at(|round| if round == 0 { 1000 } else { 1 }), 1);
+    }
+}

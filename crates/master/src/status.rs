@@ -1,0 +1,202 @@
+//! Telling operators and waiting trainers how things stand.
+
+use std::time::Duration;
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
+use reshuffle_plan::{SEGMENTS, Stream};
+use reshuffle_wire::{
+    control::{EarlyStart, Order, SenderReport},
+    status::{NextEpoch, NodeStatus, Presence, Status, WorkerStatus},
+};
+
+use super::{
+    Master,
+    callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    namesakes::CONTESTED,
+};
+
+/// A worker that still lacks its slice this long after the stream ended is a straggler.
+const STRAGGLING_AFTER: Duration = ms(500);
+
+impl Master {
+    pub(super) fn send_status(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        self.order(link, Order::Status(Box::new(self.status(now))), out);
+    }
+
+    pub(super) fn status(&self, now: Time) -> Status {
+        let mut status = self.record.status();
+        status.master_incarnation = Some(self.ballot().master);
+        status.leads = self.is_sure_to_lead(now);
+        let goal = self.goal();
+        let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
+        let link_bytes = self.accounts.total(self.record.state.open_serial()).link_bytes;
+        status.next = Some(NextEpoch {
+            epoch: goal.map(|goal| goal.epoch),
+            sent: self.fraction_delivered(),
+            link_bytes: link_bytes.saturating_add(self.accounts.control_bytes),
+            elapsed_s: last_release_s.map_or(0.0, |since| (now.as_secs_f64() - since).max(0.0)),
+            waiting_for: self.waiting_for(now),
+            blocked: self.blocked(now),
+        });
+        let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
+        let is_idle = self.is_idle_standby();
+        let stragglers = stragglers.filter(|_| !is_idle);
+        status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
+        for (name, slot) in &self.workers {
+            let (report, progress) =
+                (slot.report.clone().unwrap_or_default(), goal.and_then(|goal| slot.progress(goal.id)));
+            status.workers.push(WorkerStatus {
+                name: name.clone(),
+                member: slot.index.is_some(),
+                presence: slot.presence(now),
+                asking: self.requested(slot).map(|asked| asked.epoch),
+                has_waiting_trainer: report.has_waiting_trainer,
+                barrier_wait_s: self.barrier_wait_s(now, slot),
+                read_wait_s: self.read_wait_s(slot),
+                ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
+                held_samples: progress.map_or(0, |progress| progress.held_samples),
+                slice_samples: progress.map_or(0, |progress| progress.slice_samples),
+                disk_used_bytes: report.disk_used_bytes,
+                disk_tasks: report.disk_tasks,
+                damaged_samples: report.damaged_samples,
+                problem: (now < slot.contested_until).then(|| CONTESTED.into()).or(report.problem),
+                unicast_cause: report.unicast_cause,
+            });
+        }
+        status.nodes.extend(self.nodes.values().map(|node| NodeStatus {
+            role: node.kind.role().into(),
+            name: node.name.clone(),
+            presence: if now < node.heard_at + SILENT_AFTER { Presence::Live } else { Presence::Silent },
+            problem: if let NodeKind::Sender(report) = &node.kind { report.problem.clone() } else { None },
+        }));
+        status
+    }
+
+    /// How much of the stream has been sent or, in an exchange, how much of their slices the workers hold.
+    fn fraction_delivered(&self) -> f64 {
+        if let Some(goal) = self.goal().filter(|goal| goal.stream == Stream::Exchange) {
+            let (held, all) = self.exchange_progress(goal);
+            return held as f64 / all.max(1) as f64;
+        }
+        match &self.delivery {
+            None => 0.0,
+            Some(delivery) if delivery.over_at.is_some() => 1.0,
+            Some(delivery) => delivery.segments.share_sent(),
+        }
+    }
+
+    fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {
+        let is_behind = self.delivery.as_ref().is_some_and(|delivery| {
+            let has_been_late = match delivery.over_at {
+                Some(over_at) => now >= over_at + STRAGGLING_AFTER,
+                None => {
+                    delivery.lagging.has_run_for(now, STRAGGLING_AFTER)
+                        && slot.segment_limit(delivery.goal.id) < SEGMENTS
+                }
+            };
+            has_been_late && !slot.is_ready(delivery.goal.id)
+        });
+        is_behind || !slot.is_live(now) || slot.report.as_ref().is_some_and(|report| report.problem.is_some())
+    }
+
+    pub(super) fn senders(&self) -> impl Iterator<Item = (&String, &SenderReport)> {
+        self.nodes.values().filter_map(|node| match &node.kind {
+            NodeKind::Sender(report) => Some((&node.name, report)),
+            NodeKind::Relay { .. } => None,
+        })
+    }
+
+    fn blocked(&self, now: Time) -> Option<String> {
+        let worker = self.members().find_map(|(name, slot)| {
+            let report = slot.report.as_ref().filter(|report| report.is_blocked)?;
+            Some(format!("worker {name} {}", report.problem.as_ref()?))
+        });
+        let sender = self
+            .senders()
+            .find_map(|(_, report)| report.problem.clone())
+            .filter(|_| self.senders_are_blocked(now));
+        self.stepped_down(now).or(sender).or(worker).or_else(|| self.eviction_withheld.clone())
+    }
+
+    fn stepped_down(&self, now: Time) -> Option<String> {
+        (self.is_superseded() && self.is_ready_to_act() && !self.is_idle_standby()).then(|| {
+            let cause = match (self.record.term, self.election.highest_term()) {
+                (0, _) => "the job has had another master".into(),
+                (_, term) => format!("superseded by a master of term {term}"),
+            };
+            format!("{cause}; if that is gone for good: {}", self.advice_without_quorum(now))
+        })
+    }
+
+    /// Everything that stands between now and the next release, most alarming first.
+    fn waiting_for(&self, now: Time) -> String {
+        if let Some(awaited) = self.awaited_by_launch(now) {
+            return awaited;
+        }
+        let mut reasons = Vec::new();
+        reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
+        let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
+        let lacks_relay = !has_relay && self.record.link.uses_relays();
+        reasons.extend(lacks_relay.then(|| "a relay to start".to_owned()));
+        reasons.extend(
+            self.senders()
+                .filter_map(|(name, report)| Some(format!("sender {name} ({})", report.problem.as_ref()?)))
+                .take(1),
+        );
+        let problem = |(name, slot): (_, &WorkerSlot)| {
+            Some(format!("{name} ({})", slot.report.as_ref()?.problem.as_ref()?))
+        };
+        reasons.extend(self.members().find_map(problem));
+        let advice = self.stepped_down(now).or_else(|| self.eviction_withheld.clone());
+        reasons.extend(advice.map(|line| format!("an operator ({line})")));
+
+        let goal = self.goal();
+        let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {
+            let names = self.members().filter(|(_, slot)| test(slot)).map(|(name, _)| name);
+            reasons.extend(names.clone().next().map(|_| format!("{} {what}", some_of(names))));
+        };
+        name("to be heard from", &|slot| !slot.is_live(now));
+        name("to keep a new folder for a few seconds", &|slot| slot.kept_for.is_some());
+        if let Some((goal, coming)) = goal.zip(self.record.state.coming()) {
+            let has_asked = |slot: &WorkerSlot| self.record.state.is_filling || self.asks_for_the_goal(slot);
+            name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));
+            name("to get their slices", &|slot| {
+                slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
+            });
+            if goal.early_start == Some(EarlyStart::Asked) {
+                name("to ask for an early start too", &|slot| has_asked(slot) && !slot.asks_early());
+            }
+        } else {
+            name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested(slot).is_none());
+        }
+        reasons.join("; ")
+    }
+
+    /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
+    pub(super) fn send_heartbeats(&mut self, now: Time, out: &mut Outbox) {
+        let (waiting_for, mut orders) = (clipped(self.waiting_for(now)), Vec::new());
+        let is_superseded = self.is_superseded();
+        for slot in self.workers.values_mut() {
+            let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
+            let is_has_waiting_trainer = told.welcome
+                && !is_superseded
+                && slot.report.as_ref().is_some_and(|report| report.has_waiting_trainer);
+            told.is_heartbeat_due = !told.is_heartbeat_due;
+            if is_has_waiting_trainer
+                && told.waiting_for != waiting_for
+                && (told.is_heartbeat_due || told.waiting_for.is_empty())
+            {
+                told.waiting_for.clone_from(&waiting_for);
+                orders.push((link, Order::WaitingFor(waiting_for.clone())));
+            } else if told.is_heartbeat_due {
+                orders.push((link, Order::Alive));
+            }
+            if !is_has_waiting_trainer {
+                told.waiting_for.clear();
+            }
+        }
+        let others = self.callers.iter().filter(|(_, caller)| !matches!(caller, Caller::Worker(_)));
+        orders.extend(others.map(|(&link, _)| (link, Order::Alive)));
+        self.send_orders(orders, out);
+    }
+}

@@ -1,0 +1,196 @@
+//! A job's status as text, short enough to read however many epochs and workers it has.
+
+use reshuffle_program::units::{show_bytes, show_gain, show_rate};
+use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
+
+use super::{Steady, describe_job, epoch_headings, epoch_row, time_of};
+
+const BAR_WIDTH: usize = 24;
+
+pub struct View<'a> {
+    status: &'a Status,
+    /// What the link carries now, if somebody has measured it.
+    pub bits_per_second: Option<f64>,
+    /// What a blocked job waits for is wrapped at this width, since it ends in the remedy.
+    pub columns: usize,
+    most_epochs: usize,
+    most_events: usize,
+    most_workers: usize,
+}
+
+impl<'a> View<'a> {
+    pub fn new(status: &'a Status, shows_all: bool) -> Self {
+        let [most_epochs, most_events, most_workers] = if shows_all { [usize::MAX; 3] } else { [12, 8, 5] };
+        Self { status, bits_per_second: None, columns: usize::MAX, most_epochs, most_events, most_workers }
+    }
+
+    /// Shortens the longest list, again and again, until the text has at most this many lines.
+    pub fn fit(&mut self, rows: usize) {
+        for most in (1..=rows).rev() {
+            for limit in [&mut self.most_epochs, &mut self.most_events, &mut self.most_workers] {
+                *limit = most.min(*limit);
+            }
+            if self.text().lines().count() <= rows {
+                return;
+            }
+        }
+    }
+
+    /// The whole view. What comes and goes is last, so that the rest keeps its place while it is watched.
+    pub fn text(&self) -> String {
+        let parts =
+            [self.summary(), self.epochs(), self.events(), self.unicast_workers(), self.slowest_workers()];
+        let parts = parts.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
+        // Problems and paths are in other processes' words, which must not steer the terminal.
+        parts.collect::<Vec<_>>().join("\n\n").replace(|c: char| c.is_control() && c != '\n', " ")
+    }
+
+    fn summary(&self) -> Vec<String> {
+        let status = self.status;
+        let (samples, bytes) = (status.spec.sizes.samples(), show_bytes(status.spec.sizes.bytes()));
+        let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
+        let steady = Steady::of(&status.epochs).map_or(
+            String::new(),
+            |Steady { epochs, gain, mean_peer_bytes, median_period_s, .. }| {
+                let saving = match gain {
+                    Some(_) => format!("gain {}", show_gain(gain)),
+                    None => format!("{} an epoch between peers", show_bytes(mean_peer_bytes)),
+                };
+                format!("; {saving} and median period {median_period_s:.2} s over the last {epochs}")
+            },
+        );
+        let mut lines = vec![
+            format!(
+                "corpus  {} ({samples} samples, {bytes}), {}",
+                status.corpus.location, status.corpus.selection
+            ),
+            format!("job     {}", describe_job(status)),
+            format!("epoch   {epoch}{steady}"),
+        ];
+        if let Some(split) = reshuffle_program::corpus::describe_validation(&status.spec.sizes) {
+            lines.insert(1, format!("        {split}"));
+        }
+        lines.extend(self.trainers_waits());
+        let Some(next) = &status.next else {
+            lines.push(
+                "no master is running, or none can answer, as while etcd is down; this is the last record"
+                    .into(),
+            );
+            return lines;
+        };
+        if let Some(epoch) = next.epoch {
+            let (bar, percent, bytes) = (bar(next.sent), next.sent * 100.0, show_bytes(next.link_bytes));
+            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}"));
+        }
+        if let Some(speed) = self.bits_per_second {
+            let rate = show_rate(Some(speed as u64));
+            lines.push(match status.link.bits_per_second.map(|cap| speed / cap as f64) {
+                Some(used) => format!("link    {} {:>3.0}% of the cap, {rate}", bar(used), used * 100.0),
+                None => format!("link    {rate}"),
+            });
+        }
+        if !next.waiting_for.is_empty() {
+            let line = format!("waiting for {}", next.waiting_for);
+            lines.extend(if next.blocked.is_some() { wrap(&line, self.columns) } else { vec![line] });
+        }
+        lines
+    }
+
+    /// The mean worker's waits, in the epochs on record and since.
+    fn trainers_waits(&self) -> Option<String> {
+        let Status { epochs, workers, members, .. } = self.status;
+        epochs.first()?;
+        let total = |past: fn(&EpochFigures) -> f64, present: fn(&WorkerStatus) -> f64| {
+            let present_s: f64 = workers.iter().filter(|worker| worker.member).map(present).sum();
+            epochs.iter().map(past).sum::<f64>() + present_s / f64::from(members.count())
+        };
+        Some(format!(
+            "waited  {:.2} s at barriers and {:.2} s in reads, on the mean worker",
+            total(|figures| figures.barrier_wait_s, |worker| worker.barrier_wait_s),
+            total(|figures| figures.read_wait_s, |worker| worker.read_wait_s),
+        ))
+    }
+
+    fn epochs(&self) -> Vec<String> {
+        let shown = latest(&self.status.epochs, self.most_epochs);
+        let hidden = self.status.epochs.len() - shown.len();
+        let hidden = (hidden > 0).then(|| format!("  ... {hidden} earlier; `status --all` shows them"));
+        titled(epoch_headings(shown), hidden.into_iter().chain(shown.iter().map(epoch_row)))
+    }
+
+    fn events(&self) -> Vec<String> {
+        let shown = latest(&self.status.events, self.most_events).iter();
+        let rows = shown.map(|event| format!("  {}  {}", time_of(event.unix_s), event.text));
+        titled("latest events (UTC)".into(), rows)
+    }
+
+    fn unicast_workers(&self) -> Vec<String> {
+        let row =
+            |worker: &WorkerStatus| Some(format!("  {}  {}", worker.name, worker.unicast_cause.as_ref()?));
+        let rows: Vec<_> = self.status.workers.iter().filter_map(row).collect();
+        titled(format!("served by unicast ({})", rows.len()), rows.into_iter().take(self.most_workers))
+    }
+
+    /// Stragglers, and then those that hold the least of their next slice.
+    fn slowest_workers(&self) -> Vec<String> {
+        let Status { workers, stragglers, .. } = self.status;
+        let is_straggler = |worker: &WorkerStatus| stragglers.contains(&worker.name);
+        let is_filling = |worker: &WorkerStatus| worker.slice_samples > 0 && !worker.ready;
+        let mut slow: Vec<_> =
+            workers.iter().filter(|worker| is_straggler(worker) || is_filling(worker)).collect();
+        slow.sort_by(|a, b| {
+            is_straggler(b).cmp(&is_straggler(a)).then(held_fraction(a).total_cmp(&held_fraction(b)))
+        });
+
+        let mut title = "slowest workers".to_owned();
+        if slow.len() > self.most_workers {
+            title += &format!(", of {} that are not ready (stragglers: {})", slow.len(), stragglers.len());
+            slow.truncate(self.most_workers);
+        }
+        let width = slow.iter().map(|worker| worker.name.len()).max().unwrap_or(0);
+        titled(title, slow.into_iter().map(|worker| worker_row(worker, width, is_straggler(worker))))
+    }
+}
+
+fn held_fraction(worker: &WorkerStatus) -> f64 {
+    f64::from(worker.held_samples) / f64::from(worker.slice_samples.max(1))
+}
+
+fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> String {
+    let WorkerStatus { name, held_samples, slice_samples, presence, problem, .. } = worker;
+    let notes = [
+        is_straggler.then(|| "straggler".to_owned()),
+        (*presence != Presence::Live).then(|| format!("{presence:?}").to_lowercase()),
+        (*slice_samples > 0).then(|| format!("holds {held_samples} of {slice_samples}")),
+        problem.clone(),
+    ];
+    let notes: Vec<_> = notes.into_iter().flatten().collect();
+    format!("  {name:name_width$} {} {}", bar(held_fraction(worker)), notes.join(", "))
+}
+
+fn latest<T>(all: &[T], most: usize) -> &[T] {
+    &all[all.len().saturating_sub(most)..]
+}
+
+/// The rows under their title, or nothing if there are no rows.
+fn titled(title: String, rows: impl Iterator<Item = String>) -> Vec<String> {
+    let lines: Vec<_> = [title].into_iter().chain(rows).collect();
+    if lines.len() > 1 { lines } else { Vec::new() }
+}
+
+fn wrap(text: &str, columns: usize) -> Vec<String> {
+    let mut lines: Vec<String> = Vec::new();
+    for word in text.split(' ') {
+        match lines.last_mut() {
+            Some(line) if line.len() + word.len() < columns => *line += &format!(" {word}"),
+            Some(_) => lines.push(format!("  {word}")),
+            None => lines.push(word.into()),
+        }
+    }
+    lines
+}
+
+fn bar(fraction: f64) -> String {
+    let filled = (fraction.clamp(0.0, 1.0) * BAR_WIDTH as f64).round() as usize;
+    format!("[{}{}]", "#".repeat(filled), ".".repeat(BAR_WIDTH - filled))
+}

@@ -1,0 +1,7 @@
+//! Copying frames to the workers that are connected. A relay does this, and so does a sender that has no relay.
+
+mod counters;
+mod loss;
+mod workers;
+
+pub use self::{counters::Counters, loss::LossyPath, workers::Workers};

@@ -1,0 +1,16 @@
+//! What the program's commands share: flags and settings, logs, indexing, and nodes as child processes.
+
+pub mod advice;
+pub mod corpus;
+pub mod flags;
+pub mod host;
+pub mod indexing;
+pub mod logging;
+pub mod ports;
+pub mod process;
+pub mod security;
+pub mod settings;
+pub mod units;
+
+/// The exit code for bad input, which restarting would not cure.
+pub const REFUSED: u8 = 2;

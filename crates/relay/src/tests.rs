@@ -1,0 +1,317 @@
+use reshuffle_node::{Action, relay_links::RelayLinks};
+use reshuffle_wire::{
+    control::RelayAddress,
+    message::LENGTH_BYTES,
+    relay::{Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
+    repair::RepairRequest,
+};
+
+use super::*;
+
+const ASSIGNMENT: RelayAssignment =
+    RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
+
+const AMPLE: Memory = Memory { bytes: u64::MAX };
+
+fn relay() -> Relay {
+    relay_within(AMPLE)
+}
+
+fn relay_within(memory: Memory) -> Relay {
+    let identity = Identity { name: "r0".into(), incarnation: 1 };
+    Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into(), memory })
+}
+
+#[test]
+fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
+    let (mut relay, now, message) = (relay(), Time::ZERO, Bytes::from(frames_head(0)));
+    let (ours, other, bytes) = (LinkId(1), LinkId(2), message.len() as u64);
+    let envelope = |purpose| Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 };
+    let burst = |purpose| ToRelay::Burst(envelope(purpose));
+    for link in [ours, other] {
+        relay.senders.add(now, link, 2);
+        for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
+            relay
+                .receive_from_sender(now, link, burst(purpose), message.clone(), &mut Outbox::default())
+                .unwrap();
+        }
+    }
+    relay.receive_from_sender(now, ours, ToRelay::Withdraw, Bytes::new(), &mut Outbox::default()).unwrap();
+    relay.receive_from_sender(now, ours, burst(Purpose::Stream), message, &mut Outbox::default()).unwrap();
+    let confirmed = |relay: &mut Relay| {
+        [ours, other].map(|link| relay.senders.get(link).unwrap().forwarded_bytes / bytes)
+    };
+    assert_eq!(confirmed(&mut relay), [2, 0]);
+    relay.forward(now, &mut Outbox::default());
+    assert_eq!(confirmed(&mut relay), [4, 3]);
+    let charged = bytes + envelope(Purpose::Stream).link_bytes() as u64;
+    assert_eq!(
+        (relay.counters.tally().link_bytes, relay.counters.tally().fetch_bytes),
+        (5 * charged, 2 * charged)
+    );
+}
+
+#[test]
+fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let assignment =
+        |serial| Order::RelayAssignment(RelayAssignment { serial, epoch: Some(serial), ..ASSIGNMENT });
+    let burst_towards = |relay: &mut Relay, serial, out: &mut Outbox| {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 1 };
+        relay.receive_from_sender(now, SENDER, ToRelay::CountTowards { serial }, Bytes::new(), out).unwrap();
+        relay.receive_from_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
+        relay.forward(now, out);
+    };
+    relay.obey(assignment(5));
+    // Neither an old word nor a wild one moves the count.
+    [5, 4, 900].into_iter().for_each(|serial| burst_towards(&mut relay, serial, out));
+    burst_towards(&mut relay, 6, out);
+    // This was sent before the release, as the relay's share moved.
+    relay.obey(assignment(5));
+    burst_towards(&mut relay, 6, out);
+    relay.obey(assignment(6));
+    let counted = relay.counters.report().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
+    assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
+}
+
+/// The master at its address may be the next job's by now.
+#[test]
+fn a_relay_tells_its_counts_to_no_master_that_has_yet_to_welcome_it() {
+    let (mut relay, mut out) = (relay(), Outbox::default());
+    relay.obey(Order::RelayAssignment(ASSIGNMENT));
+    relay.counters.count(Purpose::Stream, 1, 1000);
+    relay.poll(Time::ZERO, &mut out);
+    let told = out.actions.iter().filter_map(|action| match action {
+        Action::Send { head, .. } => message::decode(&head[LENGTH_BYTES..]).ok(),
+        _ => None,
+    });
+    let tallies = Vec::from_iter(told.filter(|it| matches!(it, ToMaster::Tallies(_))));
+    assert_eq!(tallies, [ToMaster::Tallies(Default::default())]);
+}
+
+#[test]
+fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
+    let mut relay = relay();
+    let (link, now) = (LinkId(1), Time::ZERO);
+    // A sender's last burst may reach past the window's end.
+    relay.senders.add(now, link, 2);
+    relay.senders.get(link).unwrap().received_bytes = MAX_UNCONFIRMED_BYTES + 1;
+    let mut send = |purpose| {
+        let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
+        relay.receive_from_sender(now, link, burst, frames_head(0).into(), &mut Outbox::default())
+    };
+    assert!(send(Purpose::Repair).is_ok());
+    assert!(send(Purpose::Stream).is_err());
+}
+
+/// A relay with no cap, as one of so many, and 240 workers that have yet to read anything. Returns how many
+/// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
+fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
+    let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }));
+    (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}")));
+    relay.senders.add(now, sender, 2);
+    let mut message = frames_head((256 << 10) - frames_head(0).len());
+    message.resize(256 << 10, 0);
+    for message in vec![Bytes::from(message); 64] {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
+        relay.receive_from_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
+    }
+    relay.poll(now, out);
+    (relay.senders.get(sender).unwrap().forwarded_bytes >> 18, reports_hindered(out))
+}
+
+fn reports_hindered(out: &mut Outbox) -> bool {
+    let hindered = message::encode(&ToMaster::CannotUseRate);
+    out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == hindered))
+}
+
+#[test]
+fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
+    let (mut relay, mut now, out) = (relay(), Time::ZERO, &mut Outbox::default());
+    while now < ms(1000) {
+        let wake = relay.poll(now, out);
+        assert!(reports_hindered(out) || now < relay.report_hindered_at);
+        assert!(wake <= now + REPORT_HINDERED_EVERY);
+        now = wake;
+    }
+    relay.senders.add(now, SENDER, 2);
+    relay.poll(now + REPORT_HINDERED_EVERY, out);
+    assert!(!reports_hindered(out));
+}
+
+#[test]
+fn several_relays_together_queue_about_as_much_as_one() {
+    assert_eq!([1, 2, 4].map(|relays| bursts_taken(relays, AMPLE)), [(18, true), (9, true), (5, true)]);
+}
+
+/// With `uncoded`, each worker's queue holds bytes of its own.
+#[test]
+fn a_small_relay_holds_back_before_its_links_would_be_cut() {
+    let memory = Memory { bytes: 1 << 30 };
+    let (bursts, _) = bursts_taken(1, memory);
+    assert!(240 * (bursts << 18) < memory.bytes / 2, "{bursts} bursts");
+}
+
+#[test]
+fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hung() {
+    for (workers, says_so, after, is_waited_for) in
+        [(8, true, 5000, true), (8, false, 5000, false), (8, true, 10_000, false), (240, true, 5000, false)]
+    {
+        let (mut relay, slow, out) = (relay(), LinkId(1), &mut Outbox::default());
+        (1..=workers).for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}")));
+        let mut message = frames_head(1 << 20);
+        message.resize(message.len() + (1 << 20), 0);
+        let (message, to) = (Bytes::from(message), Receivers::These([address_of("w1")][..].into()));
+        for _ in 0..40 {
+            relay.workers.deliver(Time::ZERO, &to, &message, out);
+        }
+        if says_so {
+            relay.workers.note_busy_disk(ms(after), slow);
+        }
+        assert_eq!(
+            relay.workers.is_congested(ms(after), 1),
+            is_waited_for,
+            "{workers} workers, after {after} ms"
+        );
+    }
+}
+
+const SENDER: LinkId = LinkId(1);
+const WORKER: LinkId = LinkId(2);
+const BLOCK: BlockId = BlockId { sender: 2, number: 7 };
+
+fn relay_with_a_sender_and_a_worker() -> Relay {
+    let mut relay = relay();
+    relay.senders.add(Time::ZERO, SENDER, BLOCK.sender);
+    relay.workers.add(Time::ZERO, WORKER, "w0".into());
+    relay
+}
+
+fn told_to_the_worker(out: &mut Outbox) -> Vec<FromRelay> {
+    let told = |action| match action {
+        Action::Send { link: WORKER, head, .. } => {
+            Some(message::decode_head(&head[LENGTH_BYTES..]).unwrap().0)
+        }
+        _ => None,
+    };
+    out.actions.drain(..).filter_map(told).collect()
+}
+
+#[test]
+fn the_answer_to_a_request_for_repair_follows_its_frames_and_is_never_dropped() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let parity = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };
+    let answer = || ToRelay::Repaired { asker: address_of("w0"), block: BLOCK };
+    relay.receive_from_sender(now, SENDER, ToRelay::Burst(parity), frames_head(0).into(), out).unwrap();
+    relay.receive_from_sender(now, SENDER, answer(), Bytes::new(), out).unwrap();
+    relay.forward(now, out);
+    assert_eq!(told_to_the_worker(out), [FromRelay::Frames, FromRelay::Repaired { block: BLOCK }]);
+
+    let too_many = shared_link::MAX_WAITING_REPAIRS + 1;
+    (0..too_many).for_each(|_| relay.receive_from_sender(now, SENDER, answer(), Bytes::new(), out).unwrap());
+    relay.forward(now, out);
+    assert_eq!(told_to_the_worker(out).len(), too_many);
+}
+
+#[test]
+fn no_request_for_repair_is_left_open_by_a_sender_that_has_gone() {
+    let (mut relay, now, out) = (relay_with_a_sender_and_a_worker(), Time::ZERO, &mut Outbox::default());
+    let request = || ToRelay::Repair(RepairRequest { block: BLOCK, missing: vec![0], parity_from: 0 });
+    relay.receive_from_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    assert_eq!(told_to_the_worker(out), []);
+    relay.closed(now, SENDER, out);
+    assert_eq!(told_to_the_worker(out), [FromRelay::SenderGone { sender: BLOCK.sender }]);
+    relay.receive_from_worker(now, WORKER, address_of("w0"), request(), out).unwrap();
+    assert_eq!(told_to_the_worker(out), [FromRelay::Repaired { block: BLOCK }]);
+}
+
+#[test]
+fn a_probe_is_answered_behind_the_stream_even_if_more_of_that_comes_after_it() {
+    let (mut relay, out) = (relay_with_a_sender_and_a_worker(), &mut Outbox::default());
+    relay.link.set_cap(Some(8000));
+    let send_burst = |relay: &mut Relay, out: &mut Outbox| {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
+        relay
+            .receive_from_sender(ms(0), SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out)
+            .unwrap();
+    };
+    send_burst(&mut relay, out);
+    relay
+        .receive_from_worker(
+            ms(0),
+            WORKER,
+            address_of("w0"),
+            ToRelay::Probe { number: 1, awaits_stream: true },
+            out,
+        )
+        .unwrap();
+    send_burst(&mut relay, out);
+    let mut now = ms(0);
+    while let Some(next) = relay.forward(now, out) {
+        now = next;
+    }
+    assert_eq!(
+        told_to_the_worker(out),
+        [FromRelay::Frames, FromRelay::Frames, FromRelay::Probed { number: 1 }]
+    );
+}
+
+/// A sender pings only a relay that has gone quiet, and a relay hangs up on a sender that has.
+#[test]
+fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
+    let (mut relay, mut links) = (relay(), RelayLinks::<()>::new());
+    links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], &mut Outbox::default());
+    relay.senders.add(Time::ZERO, SENDER, 2);
+    let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());
+    // The relay's own dials must not be given the sender's link.
+    (0..2).for_each(|_| _ = out.dial_master("m0"));
+    for step in 0..100 {
+        let now = ms(100 * step);
+        links.poll(now, sender_out, || ToRelay::Ping, |()| true);
+        for action in sender_out.actions.drain(..) {
+            if let Action::Send { head, .. } = action {
+                relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
+            }
+        }
+        relay.obey(Order::RelayAssignment(RelayAssignment {
+            bits_per_second: Some(80_000_000 + step),
+            ..ASSIGNMENT
+        }));
+        relay.poll(now, out);
+        if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
+            links.heard(now, SENDER).unwrap();
+        }
+        assert!(relay.senders.get(SENDER).is_some(), "hung up after {now:?}");
+    }
+}
+
+#[test]
+fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
+    let (mut senders, failing, worker) = (Senders::default(), LinkId(1), LinkId(9));
+    for link in [failing, LinkId(2)] {
+        senders.add(Time::ZERO, link, link.0 as u32);
+    }
+    let goes_to_the_failing_one = |_: &u32| {
+        let (sender, ticket) = senders.open_fetch(worker, 0).unwrap();
+        senders.get(sender).unwrap().count_received(u64::from(sender != failing)).unwrap();
+        senders.close_fetch(ticket);
+        sender == failing
+    };
+    assert_eq!((0..100).filter(goes_to_the_failing_one).count(), 3);
+}
+
+#[test]
+fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
+    let mut senders = Senders::default();
+    for link in [1, 2] {
+        senders.add(Time::ZERO, LinkId(link), link as u32);
+    }
+    let ask = |worker| {
+        let (sender, ticket) = senders.open_fetch(LinkId(worker), 0).unwrap();
+        senders.close_fetch(ticket);
+        (worker, sender)
+    };
+    let pairs = std::collections::BTreeSet::from_iter([8, 9].into_iter().cycle().take(20).map(ask));
+    assert_eq!(pairs.len(), 4);
+}

@@ -1,0 +1,69 @@
+//! The interface between a sender and its corpus. It keeps the sender free of file formats and object stores.
+
+use reshuffle_plan::{Label, SampleId};
+
+/// What a sender needs of a corpus.
+pub trait Corpus: Send + Sync {
+    /// Covers every key, size and hash.
+    fn digest(&self) -> [u8; 32];
+
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError>;
+
+    /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError>;
+
+    /// Reports that a sample failed its hash. Returns the error, which names the file or object.
+    fn changed(&self, label: &Label) -> ReadError;
+
+    /// How many threads are worth keeping in [`read_at`](Self::read_at).
+    fn useful_concurrency(&self) -> usize;
+
+    /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
+    fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        None
+    }
+}
+
+/// A corpus whose reads are mostly waiting.
+pub trait RemoteCorpus {
+    /// Starts to read these samples whole, side by side. `done` is called on any thread, and must not block.
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>);
+}
+
+/// The bytes of each sample that was asked for, in order.
+pub type Reads = Vec<Result<Vec<u8>, ReadError>>;
+
+/// Why a sample could not be read.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct ReadError {
+    pub recovery: Recovery,
+    /// One line for the user: the cause, then the remedy.
+    pub message: String,
+}
+
+/// What it takes for a failed read to succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    /// The same read may succeed after a pause.
+    Retry,
+    /// Somebody must put a file back, make it readable, or make room.
+    Operator,
+    /// The manifest is damaged, and must be made again.
+    NewManifest,
+    Impossible,
+}
+
+impl ReadError {
+    pub fn new(recovery: Recovery, message: impl Into<String>) -> Self {
+        Self { recovery, message: message.into() }
+    }
+
+    pub fn is_transient(&self) -> bool {
+        self.recovery == Recovery::Retry
+    }
+
+    pub fn can_be_undone(&self) -> bool {
+        self.recovery == Recovery::Operator
+    }
+}

@@ -1,0 +1,182 @@
+//! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
+//! the rest.
+
+use std::collections::BTreeSet;
+
+use reshuffle_node::{Outbox, Time};
+use reshuffle_plan::{SampleId, SizeProfile};
+use reshuffle_wire::relay::{Address, FetchList, Receivers};
+use smallvec::smallvec;
+
+use super::{
+    encode::{Batch, BatchKind, Item},
+    fair_queue::FairQueue,
+    pool::TaskPool,
+    queue::SendQueue,
+    repair::RepairCache,
+    transport::{Burst, FetchId, Room, Transport},
+};
+
+/// Room for four of the longest fetches from each of 2,000 workers.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// A sample and its fetch's end. With strict priority, a worker whose every read waits for an urgent fetch would
+/// starve the ordinary fetches, and other workers' reads soon wait for those.
+const URGENT_IN_A_ROW: usize = 2;
+
+pub struct FetchServer {
+    /// All that have been accepted and not ended, wherever they are.
+    open: BTreeSet<FetchId>,
+    /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
+    /// takes thirty times that.
+    backlog: FairQueue<Fetch>,
+    backlog_bytes: usize,
+    queue: SendQueue<(FetchId, Answer)>,
+}
+
+pub struct Fetch {
+    pub id: FetchId,
+    pub from: Address,
+    pub wanted: FetchList,
+}
+
+enum Answer {
+    Samples(Burst),
+    End,
+}
+
+impl Fetch {
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.wanted.samples.capacity() * size_of::<SampleId>()
+    }
+
+    fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
+        let Self { id, from, wanted: FetchList { samples, span, is_urgent } } = self;
+        let plain = |sample| Item {
+            samples: smallvec![sample],
+            packets: smallvec![1],
+            to: Receivers::These(smallvec![from]),
+            span: span.clone(),
+        };
+        let items = samples.into_iter().filter(|&it| can_send(it)).map(plain).collect();
+        Batch::new(BatchKind::Fetch { id, is_urgent }, items)
+    }
+}
+
+impl FetchServer {
+    pub fn new() -> Self {
+        Self {
+            open: BTreeSet::new(),
+            backlog: FairQueue::new(URGENT_IN_A_ROW),
+            backlog_bytes: 0,
+            queue: SendQueue::new(URGENT_IN_A_ROW),
+        }
+    }
+
+    /// Adds a fetch to the backlog. If that is full the fetch ends at once, and its worker will ask again.
+    pub fn accept(&mut self, fetch: Fetch, transport: &mut dyn Transport, out: &mut Outbox) {
+        if self.backlog_bytes + fetch.memory_bytes() > MAX_BACKLOG_BYTES {
+            tracing::debug!(from = fetch.from, "turned a fetch away, as the backlog is full");
+            return transport.end_fetch(fetch.id, out);
+        }
+        self.open.insert(fetch.id);
+        self.backlog_bytes += fetch.memory_bytes();
+        let is_urgent = fetch.wanted.is_urgent;
+        self.backlog.push(fetch, is_urgent);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Ends all fetches at once. Workers ask again for what they still want.
+    pub fn end_all(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
+        while let Some(&id) = self.open.first() {
+            self.end(id, transport, out);
+        }
+        self.backlog.clear();
+        self.backlog_bytes = 0;
+        self.queue.clear();
+    }
+
+    /// Gives the pool as many fetches as there is room for, without the samples that are withheld.
+    pub fn submit(
+        &mut self,
+        pool: &mut dyn TaskPool,
+        sizes: &SizeProfile,
+        is_withheld: impl Fn(SampleId) -> bool,
+    ) {
+        self.queue.submit(pool, sizes);
+        while self.queue.has_room(pool)
+            && let Some(fetch) = self.backlog.pop()
+        {
+            self.backlog_bytes -= fetch.memory_bytes();
+            self.queue.add([fetch.into_batch(|sample| sample < sizes.all_samples() && !is_withheld(sample))]);
+            self.queue.submit(pool, sizes);
+        }
+    }
+
+    /// Queues the bursts of a batch that is back from the pool, and then the fetch's end or the batch again.
+    pub fn encoded(
+        &mut self,
+        id: FetchId,
+        is_urgent: bool,
+        mut batch: Batch,
+        repairs: &mut RepairCache,
+        transport: &dyn Transport,
+    ) {
+        self.queue.take_back(&batch);
+        if !self.open.contains(&id) || transport.room_for_fetch(id) == Room::Closed {
+            self.open.remove(&id);
+            return;
+        }
+        for block in batch.encoded.drain(..) {
+            let burst = block.burst();
+            let bytes = burst.frames.len();
+            self.queue.push_ready((id, Answer::Samples(burst)), bytes, is_urgent);
+            repairs.keep(block);
+        }
+        if batch.is_done() {
+            self.queue.push_ready((id, Answer::End), 0, is_urgent);
+        } else {
+            self.queue.resume(batch);
+        }
+    }
+
+    pub fn urgent_is_next(&self) -> bool {
+        self.queue.urgent_is_next()
+    }
+
+    pub fn is_encoding(&self) -> bool {
+        self.queue.is_encoding()
+    }
+
+    /// Sends the first answer, or drops it if its link has gone, and returns the bytes of frames that were sent.
+    /// Returns `None` if there is no answer, or no room for it.
+    pub fn send_next(&mut self, now: Time, transport: &mut dyn Transport, out: &mut Outbox) -> Option<usize> {
+        let room = transport.room_for_fetch(self.queue.first_ready()?.0);
+        if room == Room::Full {
+            return None;
+        }
+        let mut bytes = 0;
+        match self.queue.pop_ready()? {
+            (id, Answer::End) => self.end(id, transport, out),
+            _ if room == Room::Closed => {}
+            (id, Answer::Samples(burst)) => {
+                bytes = burst.frames.len();
+                transport.send_fetched(now, id, burst, out);
+            }
+        }
+        // An end needs no room and no turn. Until it comes, a worker that has lost the samples cannot ask again.
+        while let Some(&(id, Answer::End)) = self.queue.first_ready() {
+            self.queue.pop_ready();
+            self.end(id, transport, out);
+        }
+        Some(bytes)
+    }
+
+    fn end(&mut self, id: FetchId, transport: &mut dyn Transport, out: &mut Outbox) {
+        if self.open.remove(&id) && transport.room_for_fetch(id) != Room::Closed {
+            transport.end_fetch(id, out);
+        }
+    }
+}

@@ -1,0 +1,391 @@
+//! A sender broadcasts its part of the stream, answers single workers' fetches, and repairs what it sent.
+//! It holds nothing that another sender could not work out.
+//!
+//! ```text
+//! master's segments -> stream  --\
+//! workers' fetches  -> fetches ---+--> transport
+//! lost frames       -> repair  --/
+//! ```
+//!
+//! Planning, reading and encoding are [`Task`]s, which a [`TaskPool`] runs beside the event loop. All that knows
+//! how bursts reach the workers is behind the trait in `transport`.
+
+mod assignment;
+mod encode;
+mod fair_queue;
+mod fetches;
+mod fingerprints;
+mod multicast;
+mod planner;
+mod pool;
+mod queue;
+mod read_errors;
+mod relay_transport;
+mod repair;
+mod stream;
+mod transport;
+mod unicast;
+mod watchdog;
+mod worker_links;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshuffle_node::{
+    Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    needs_pages::PartialNeeds,
+};
+use reshuffle_plan::{JobSpec, SizeProfile};
+use reshuffle_samples::Recovery;
+use reshuffle_wire::{
+    control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
+    frame::Incarnation,
+    status::CorpusPaths,
+};
+
+use self::{
+    encode::BatchKind,
+    fetches::{Fetch, FetchServer},
+    fingerprints::FingerprintServer,
+    multicast::MulticastTransport,
+    read_errors::ReadErrors,
+    relay_transport::RelayTransport,
+    repair::RepairCache,
+    stream::StreamSender,
+    transport::{Event, Transport},
+    unicast::UnicastTransport,
+    watchdog::ReadWatchdog,
+};
+pub use self::{
+    encode::{Batch, Encoder},
+    planner::PlanTask,
+    pool::{Task, TaskPool},
+};
+
+/// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
+/// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
+const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
+/// The parts' timers are checked this often, so that none has to say when it is due.
+const POLL_EVERY: Duration = ms(50);
+
+pub struct SenderConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    /// The digest of the manifest that the encoders read by, and its sizes.
+    pub corpus: [u8; 32],
+    pub sizes: SizeProfile,
+    pub memory: Memory,
+}
+
+pub struct Sender {
+    incarnation: Incarnation,
+    corpus: [u8; 32],
+    wanted_manifest: Option<[u8; 32]>,
+    jobs_paths: Option<CorpusPaths>,
+    sizes: SizeProfile,
+    memory: Memory,
+    master: MasterLink,
+    /// Absent until a master has welcomed this sender.
+    spec: Option<JobSpec>,
+    transport: Box<dyn Transport>,
+    transport_kind: TransportKind,
+    pool: Box<dyn TaskPool>,
+    stream: StreamSender,
+    partial_needs: PartialNeeds,
+    fetches: FetchServer,
+    fingerprints: FingerprintServer,
+    repairs: RepairCache,
+    read_errors: ReadErrors,
+    watchdog: ReadWatchdog,
+    /// The last answer to a fetch, and how much of the stream has gone since.
+    fetched_bytes: usize,
+    was_fetch_urgent: bool,
+    streamed_since_bytes: usize,
+    stream_bytes: u64,
+    last_report: SenderReport,
+}
+
+impl Sender {
+    pub fn new(config: SenderConfig, pool: Box<dyn TaskPool>) -> Self {
+        Self {
+            incarnation: config.identity.incarnation,
+            transport_kind: TransportKind::Relays,
+            corpus: config.corpus,
+            wanted_manifest: None,
+            jobs_paths: None,
+            sizes: config.sizes,
+            memory: config.memory,
+            transport: Box::new(RelayTransport::new(config.identity.incarnation)),
+            master: MasterLink::new(config.identity, config.masters, 0),
+            spec: None,
+            pool,
+            stream: StreamSender::new(config.memory.bytes / 2),
+            partial_needs: PartialNeeds::default(),
+            fetches: FetchServer::new(),
+            fingerprints: FingerprintServer::new(),
+            repairs: RepairCache::default(),
+            read_errors: ReadErrors::default(),
+            watchdog: ReadWatchdog::new("corpus"),
+            fetched_bytes: 0,
+            was_fetch_urgent: false,
+            streamed_since_bytes: 0,
+            stream_bytes: 0,
+            last_report: SenderReport::default(),
+        }
+    }
+
+    /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
+    pub fn wanted_manifest(&self) -> Option<[u8; 32]> {
+        self.wanted_manifest
+    }
+
+    /// After an exit for a manifest that is not that of a job under way: where the master has that job's corpus.
+    pub fn jobs_paths(&self) -> Option<&CorpusPaths> {
+        self.jobs_paths.as_ref()
+    }
+
+    /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
+    fn choose_transport(
+        &mut self,
+        spec: &JobSpec,
+        link: &LinkSettings,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        if self.transport_kind == link.transport() {
+            return Ok(());
+        }
+        self.transport.shut_down(out);
+        self.transport = match link.transport() {
+            TransportKind::Multicast(settings) => {
+                Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
+            }
+            TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
+            TransportKind::Peers => {
+                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
+            }
+        };
+        self.transport_kind = link.transport();
+        Ok(())
+    }
+
+    fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
+        match order {
+            Order::Welcome { spec, link } => {
+                let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
+                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
+                    return out
+                        .fail("the master describes another job than this sender's manifest; restart both");
+                }
+                if let Err(line) = self.choose_transport(&spec, &link, out) {
+                    return out.fail(line);
+                }
+                self.transport.welcomed(now, &link);
+                self.last_report.address = None;
+                self.spec = Some(*spec);
+                self.repairs.configure(&link);
+                self.stream.abandon();
+            }
+            Order::OtherCorpus { corpus, line, paths } => {
+                (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
+                out.fail(line);
+            }
+            Order::StartGoal { goal, members, serial } => {
+                let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
+                let order_bytes = goal.early_start.map_or(0, |_| spec.reading_order_bytes(members.count()));
+                let needed_bytes =
+                    spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);
+                if let Err(line) = self.memory.admit(needed_bytes) {
+                    return out.fail(format!("this sender {line}"));
+                }
+                // They are for what trainers are leaving, and the first reads would wait behind them.
+                if goal.early_start == Some(EarlyStart::Asked) {
+                    self.fetches.end_all(&mut *self.transport, out);
+                }
+                self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
+            }
+            Order::WorkerNeeds { worker, needs } => self.stream.set_needs(worker, needs),
+            Order::NeedsPage { worker, page } => {
+                if !page.is_last {
+                    self.master.send(&ToMaster::NextPage, out);
+                }
+                if let Some(needs) = self.partial_needs.add(page, 2 * u64::from(self.sizes.samples())) {
+                    self.stream.set_needs(worker, needs);
+                }
+            }
+            Order::SendSegments { segments, is_urgent, skips_unreadable } => {
+                self.read_errors.skips_unreadable = skips_unreadable;
+                self.stream.assign(segments, is_urgent);
+            }
+            other => self.transport.obey(other, out),
+        }
+    }
+
+    fn handle_transport_events(&mut self, out: &mut Outbox) {
+        let transport = &mut *self.transport;
+        while let Some(event) = transport.next_event() {
+            match event {
+                Event::Crossed(chunk) => self.stream.crossed(chunk),
+                Event::Returned(chunk, burst) => self.stream.send_again(chunk, burst),
+                Event::Fetch { id, .. } if self.read_errors.is_failing() && !self.fetches.is_idle() => {
+                    transport.end_fetch(id, out)
+                }
+                Event::Fetch { id, from, wanted } => {
+                    self.fetches.accept(Fetch { id, from, wanted }, transport, out)
+                }
+                Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
+                Event::AskFingerprints { id, samples } => {
+                    self.fingerprints.accept(id, samples, transport, out)
+                }
+            }
+        }
+    }
+
+    fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
+        while let Some(task) = self.pool.finished() {
+            match task {
+                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
+                Task::Encode(batch) => self.collect_batch(now, batch, out),
+                Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
+            }
+        }
+    }
+
+    fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
+        if let BatchKind::Stream(_) | BatchKind::Fetch { .. } = batch.kind
+            && let Err(error) = self.read_errors.record(now, &mut batch)
+        {
+            if error.recovery == Recovery::NewManifest {
+                self.wanted_manifest = Some(self.corpus);
+            }
+            return out.fail(error);
+        }
+        match batch.kind {
+            BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
+            BatchKind::Fetch { id, is_urgent } => {
+                self.fetches.encoded(id, is_urgent, *batch, &mut self.repairs, &*self.transport)
+            }
+            BatchKind::Reencode { number, .. } => {
+                self.repairs.reencoded(number, *batch, &mut *self.transport, out)
+            }
+            BatchKind::Recheck => self.read_errors.rechecked(now, batch),
+        }
+    }
+
+    fn is_reading(&self) -> bool {
+        self.stream.is_encoding() || self.fetches.is_encoding() || self.repairs.is_reencoding()
+    }
+
+    /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
+    fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
+        self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
+        self.fingerprints.give_up_if_hung(now, &mut *self.transport, out);
+        if self.watchdog.hangs() {
+            self.repairs.end_waiting(&mut *self.transport, out);
+        }
+        if self.watchdog.hangs() || self.read_errors.is_paused(now) {
+            self.fetches.end_all(&mut *self.transport, out);
+        }
+    }
+
+    /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
+    fn send(&mut self, now: Time, out: &mut Outbox) {
+        // In an early start trainers wait for what is fetched just as they do for the stream.
+        let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
+        loop {
+            // A read does not pay for a fetch that nobody waited for.
+            let is_urgent = self.fetches.urgent_is_next();
+            let is_fetches_turn = is_urgent && !self.was_fetch_urgent
+                || self.streamed_since_bytes >= stream_share * self.fetched_bytes
+                || !self.stream.has_ready();
+            if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
+                (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
+                    (bytes, is_urgent, 0);
+            } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
+                self.streamed_since_bytes += bytes;
+                self.stream_bytes += bytes as u64;
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn submit_tasks(&mut self, now: Time) {
+        let pool = &mut *self.pool;
+        self.read_errors.submit(now, pool);
+        self.repairs.submit(pool);
+        self.fingerprints.submit(pool);
+        if self.read_errors.is_paused(now) {
+            return;
+        }
+        self.fetches.submit(pool, &self.sizes, |sample| self.read_errors.withholds(sample));
+        if !self.read_errors.holds_stream() {
+            self.stream.submit(pool, &self.sizes);
+        }
+    }
+
+    fn report(&mut self, now: Time, out: &mut Outbox) {
+        for sent in self.transport.take_report(now).into_iter().chain(self.stream.take_reports()) {
+            self.master.send(&sent, out);
+        }
+        let report = SenderReport {
+            reaches_a_relay: self.transport.is_connected(),
+            address: self.transport.address(),
+            uses_its_rate: self.transport.uses_its_rate(),
+            stream_bytes: self.stream_bytes,
+            problem: self
+                .read_errors
+                .problem(now, self.is_reading())
+                .or_else(|| self.watchdog.problem())
+                .or_else(|| self.fingerprints.problem()),
+            is_blocked: self.read_errors.is_blocked(),
+            reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
+        };
+        // The count changes all the time, so it waits for a heartbeat.
+        self.last_report.stream_bytes = report.stream_bytes;
+        if report != self.last_report || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Sender(report.clone()), out);
+            self.last_report = report;
+        }
+    }
+}
+
+impl Machine for Sender {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if !self.master.is(link) {
+            self.transport.receive(now, link, &body, out);
+        } else if let Some(order) = self.master.receive(now, link, &body, out) {
+            self.obey(now, order, out);
+        }
+        self.handle_transport_events(out);
+    }
+
+    fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
+        self.master.receive_part(now, link);
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        if self.master.is(link) {
+            self.master.closed(now, link);
+        } else {
+            self.transport.closed(now, link);
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let wake = self.master.poll(now, out, || RoleInfo::Sender { corpus: self.corpus });
+        if let Some(spec) = &self.spec {
+            self.transport.poll(now, spec, out);
+        }
+        self.handle_transport_events(out);
+        self.collect_tasks(now, out);
+        self.send(now, out);
+        self.give_up_reads(now, out);
+        self.submit_tasks(now);
+        self.report(now, out);
+        wake.min(now + POLL_EVERY).min(self.transport.due_at(now).unwrap_or(Time::MAX))
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        Some(Vitals::Follower(self.master.vitals().with_problem(self.last_report.problem.clone())))
+    }
+}

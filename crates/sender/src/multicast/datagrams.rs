@@ -1,0 +1,101 @@
+//! Addresses frames as datagrams, to the smallest group that holds their receivers.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, rc::Rc};
+
+use bytes::Bytes;
+use reshuffle_multicast::{
+    datagram::{MAX_RECEIVERS, ReceiverId, Sealer, overhead_bytes},
+    framing::receiver_id,
+    groups::{EVERYBODY, GroupTable, Groups},
+};
+use reshuffle_node::{Action, LinkId, Outbox};
+use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM, datagram_wire_bytes};
+use rustc_hash::FxHashMap;
+
+pub struct DatagramSender {
+    socket_link: LinkId,
+    groups: Groups,
+    mtu: u16,
+    sealer: Sealer,
+    names: BTreeMap<LinkId, String>,
+    /// Made anew when it is next needed, since workers come in crowds.
+    directory: Option<Directory>,
+}
+
+struct Directory {
+    table: GroupTable,
+    /// Each worker's place in the table, and its id in a datagram.
+    workers: FxHashMap<LinkId, (u16, ReceiverId)>,
+}
+
+/// How a block reaches its receivers.
+pub struct Route {
+    pub links: Vec<LinkId>,
+    ids: Vec<ReceiverId>,
+    group: Ipv4Addr,
+}
+
+impl DatagramSender {
+    pub fn new(socket_link: LinkId, groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
+        Self {
+            socket_link,
+            groups,
+            mtu,
+            sealer: Sealer::new(secret),
+            names: BTreeMap::new(),
+            directory: None,
+        }
+    }
+
+    pub fn mtu(&self) -> u16 {
+        self.mtu
+    }
+
+    pub fn key(&self) -> [u8; 20] {
+        self.sealer.key().to_bytes()
+    }
+
+    pub fn add_worker(&mut self, link: LinkId, name: String) {
+        self.names.insert(link, name);
+        self.directory = None;
+    }
+
+    pub fn remove_worker(&mut self, link: LinkId) {
+        if self.names.remove(&link).is_some() {
+            self.directory = None;
+        }
+    }
+
+    /// The `links` are those of workers that were added.
+    pub fn route(&mut self, links: Vec<LinkId>) -> Rc<Route> {
+        let Directory { table, workers } = self.directory.get_or_insert_with(|| Directory {
+            table: GroupTable::new(&self.groups, self.names.values().map(String::as_str)),
+            workers: (0..=u16::MAX)
+                .zip(&self.names)
+                .map(|(at, (&link, name))| (link, (at, receiver_id(name))))
+                .collect(),
+        });
+        let (places, ids): (Vec<_>, Vec<_>) = links.iter().map(|link| workers[link]).unzip();
+        Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
+    }
+
+    /// Sends a [`SHORT_DATAGRAM`] for one worker, and returns its bytes on the wire.
+    pub fn send_short(&mut self, link: LinkId, out: &mut Outbox) -> u64 {
+        let ids = Vec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
+        let route = Route { links: vec![link], ids, group: self.groups.address(EVERYBODY) };
+        self.send(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len(), out)
+    }
+
+    /// Sends frames of one block, and returns their bytes on the wire. They lie end to end, and all but the last
+    /// have `frame_bytes`.
+    pub fn send(&mut self, route: &Route, frames: Bytes, frame_bytes: usize, out: &mut Outbox) -> u64 {
+        let frame_bytes = frame_bytes.min(frames.len());
+        // A datagram that lists nobody is for the whole group.
+        let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + frame_bytes <= self.mtu.into();
+        let listed = if fits && route.ids.len() <= MAX_RECEIVERS { &route.ids[..] } else { &[] };
+        let burst = self.sealer.prepare(listed, frames, frame_bytes);
+        let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
+        out.actions.push(Action::Multicast { link: self.socket_link, group: route.group, burst });
+        wire_bytes
+    }
+}

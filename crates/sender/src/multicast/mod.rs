@@ -1,0 +1,412 @@
+//! The multicast transport: the switch copies the stream, and the sender does the rest of a relay's work itself.
+//!
+//! Every worker dials every sender, and speaks to it as to a relay. A block of the stream goes out once, as
+//! sealed datagrams, and is then *announced* to each of its receivers over their connections. So a worker knows
+//! what it has lost and whose hashes to trust, and the answer to a probe still comes behind all that it covers.
+//!
+//! Parity is multicast too. Fetches, and frames that are sent again, go over the connection. That is also how a
+//! worker is served which multicast does not reach: it asks for all of every block.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `datagrams` | which group reaches which workers, and which of them a datagram lists |
+//! | `announcer` | the announcements that wait to share a packet |
+//! | `queue` | what goes next, and when |
+//! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+//! | `share` | whether that share is used |
+
+mod announcer;
+mod datagrams;
+mod queue;
+mod rate;
+mod share;
+
+use std::collections::VecDeque;
+
+use reshuffle_multicast::groups::{EVERYBODY, Groups};
+use reshuffle_node::{LinkId, Memory, MulticastSocket, Outbox, Time, fan_out::Workers};
+use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_wire::{
+    control::{LinkSettings, Order, ToMaster},
+    frame::{BlockId, Incarnation},
+    message,
+    multicast::{MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes},
+    relay::{FromRelay, Purpose, Receivers},
+};
+
+use self::{
+    announcer::Announcer,
+    datagrams::DatagramSender,
+    queue::{Content, LinkQueue, Transmission},
+    rate::RateController,
+    share::{ShareUsage, WaitsFor},
+};
+use super::{
+    transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
+};
+
+/// What a worker has yet to read waits in its socket, which drops. So it counts as behind so much sooner than
+/// at a relay, where it waits in a queue.
+const BEHIND_SOONER: u64 = 4;
+/// A worker whose disk stalls keeps the datagrams in its own memory, so all senders together bound them.
+const MAX_BYTES_WAITING_AT_A_WORKER: u64 = 256 << 20;
+/// The most that is sent between two looks at the links.
+const TURN_BYTES: u64 = 1 << 20;
+
+pub struct MulticastTransport {
+    incarnation: Incarnation,
+    groups: Groups,
+    settings: MulticastSettings,
+    socket_link: LinkId,
+    /// Absent until the sockets are open.
+    open: Option<Open>,
+    links: WorkerLinks,
+    announcer: Announcer,
+    queue: LinkQueue,
+    rate: RateController,
+    share: ShareUsage,
+    events: VecDeque<Event>,
+}
+
+struct Open {
+    address: String,
+    datagrams: DatagramSender,
+}
+
+impl MulticastTransport {
+    pub fn new(
+        job: JobId,
+        incarnation: Incarnation,
+        settings: MulticastSettings,
+        memory: Memory,
+        out: &mut Outbox,
+    ) -> Result<Self, String> {
+        let groups = Groups::within(settings.range, settings.max_groups).map_err(|it| it.to_string())?;
+        let (port, ttl) = (settings.port, settings.ttl);
+        Ok(Self {
+            incarnation,
+            groups,
+            settings,
+            socket_link: out.open_multicast(MulticastSocket::Send {
+                port,
+                ttl,
+                group: groups.address(EVERYBODY),
+            }),
+            open: None,
+            links: WorkerLinks::new(job, Workers::new(0, memory)),
+            announcer: Announcer::default(),
+            queue: LinkQueue::default(),
+            rate: RateController::default(),
+            share: ShareUsage::default(),
+            events: VecDeque::new(),
+        })
+    }
+
+    fn receive_socket_report(&mut self, now: Time, body: &[u8], out: &mut Outbox) {
+        match message::decode(body) {
+            Ok(SocketReport::Sending { address, mtu, secret }) if self.open.is_none() => {
+                let mtu = mtu.min(self.settings.mtu).max(MIN_MTU);
+                tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
+                let datagrams = DatagramSender::new(self.socket_link, self.groups, mtu, secret);
+                self.open = Some(Open { address, datagrams });
+                self.links.expect_workers(now);
+            }
+            Ok(SocketReport::Sending { address, .. }) => {
+                tracing::info!(address, "sending by multicast from a new address");
+                self.open = self.open.take().map(|open| Open { address, ..open });
+                self.links.expect_workers(now);
+            }
+            Ok(SocketReport::Failed(cause)) => {
+                out.fail(format!(
+                    "cannot send multicast: {cause}; give --interface, or use another --transport"
+                ));
+            }
+            _ => {}
+        }
+    }
+
+    fn greet(&mut self, now: Time, link: LinkId, name: String, out: &mut Outbox) {
+        let Some(Open { datagrams, .. }) = &mut self.open else { return self.hang_up(now, link, out) };
+        datagrams.add_worker(link, name);
+        let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu() };
+        self.send_to(link, &key, out);
+    }
+
+    fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.closed(now, link);
+    }
+
+    /// Sends a short message, which does not wait its turn.
+    fn send_to(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
+        let bytes = out.send(link, message);
+        self.count_message(bytes as usize);
+    }
+
+    fn count_message(&mut self, bytes: usize) {
+        let wire_bytes = connection_wire_bytes(bytes, self.mtu().unwrap_or(MIN_MTU));
+        self.links.counters.tally().link_bytes += wire_bytes;
+        self.queue.charge(wire_bytes);
+        self.share.count_sent(wire_bytes);
+    }
+
+    /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
+    fn is_paused(&mut self, now: Time) -> bool {
+        self.links.awaits_workers(now) || self.links.must_pause(now, BEHIND_SOONER)
+    }
+
+    fn measure_share(&mut self, now: Time) {
+        let (share, rate) =
+            (self.links.assignment.and_then(|it| it.bits_per_second), self.rate.bits_per_second());
+        let waits_for = match self.mtu().and_then(|mtu| self.queue.due_at(rate, mtu)) {
+            Some(_) if rate != share || self.is_paused(now) => WaitsFor::SomethingElse,
+            Some(at) if at > now => WaitsFor::ItsShare,
+            Some(_) => WaitsFor::Nothing,
+            None => WaitsFor::SomethingElse,
+        };
+        self.share.measure(now, share, waits_for);
+    }
+
+    fn send_due(&mut self, now: Time, out: &mut Outbox) {
+        let (Some(mtu), mut turn_bytes) = (self.mtu(), 0) else { return };
+        while turn_bytes < TURN_BYTES {
+            let (paused, rate) = (self.is_paused(now), self.rate.bits_per_second());
+            let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { return };
+            let sent_bytes = self.send(now, content, wire_bytes, out);
+            self.rate.count_sent(now, sent_bytes);
+            self.share.count_sent(sent_bytes);
+            turn_bytes += wire_bytes;
+        }
+    }
+
+    /// Returns the bytes on the wire, of which there should be about `wire_bytes`.
+    fn send(&mut self, now: Time, content: Content, wire_bytes: u64, out: &mut Outbox) -> u64 {
+        match content {
+            Content::Multicast(transmission) => self.multicast_some(now, transmission, out),
+            Content::Unicast { burst, purpose } => {
+                self.links.counters.tally().overflows +=
+                    self.links.workers.deliver(now, &burst.to, &burst.frames, out);
+                self.links.counters.count(purpose, burst.payload_bytes, wire_bytes);
+                wire_bytes
+            }
+            Content::End { link, message } => {
+                self.send_to(link, &message, out);
+                0
+            }
+        }
+    }
+
+    /// Sends the next few frames. The rest go back into the queue, or else the block is announced.
+    fn multicast_some(&mut self, now: Time, mut transmission: Box<Transmission>, out: &mut Outbox) -> u64 {
+        let datagrams =
+            &mut self.open.as_mut().expect("nothing is sent before the sockets are open").datagrams;
+        let Transmission { burst, chunk, route, .. } = &mut *transmission;
+        let route = route.get_or_insert_with(|| {
+            let (links, overflows) = self.links.workers.with_room(&burst.to);
+            self.links.counters.tally().overflows += overflows;
+            datagrams.route(links)
+        });
+        let (route, chunk) = (route.clone(), *chunk);
+        if route.links.is_empty() {
+            self.events.extend(chunk.map(Event::Crossed));
+            return 0;
+        }
+
+        let frames = transmission.take_frames(self.rate.bits_per_second());
+        let wire_bytes = datagrams.send(&route, frames, transmission.frame_bytes, out);
+        let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
+        self.links.counters.count(purpose, 0, wire_bytes);
+        if !transmission.is_done() {
+            self.queue.resume(transmission);
+        } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {
+            self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
+            let frames = announcement.sharding().map_or(0, |sharding| sharding.originals);
+            // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
+            for &link in &route.links {
+                if self.links.workers.count_sent(now, link, announcement.block_bytes.into()) {
+                    self.announcer.add(now, link, announcement);
+                    self.rate.count_announced(link, announcement.number, frames);
+                }
+            }
+            self.events.push_back(Event::Crossed(chunk));
+        }
+        wire_bytes
+    }
+
+    fn announce_and_answer_probes(&mut self, now: Time, out: &mut Outbox) {
+        for (link, blocks) in self.announcer.take_due(now) {
+            self.send_to(link, &FromRelay::Announced(blocks), out);
+        }
+        if !self.links.has_probes() || self.queue.has_stream() {
+            return;
+        }
+        for (link, number) in self.links.take_probes() {
+            self.answer_probe(link, number, out);
+        }
+    }
+
+    fn answer_probe(&mut self, link: LinkId, number: u64, out: &mut Outbox) {
+        if let Some(blocks) = self.announcer.take(link) {
+            self.send_to(link, &FromRelay::Announced(blocks), out);
+        }
+        self.send_to(link, &FromRelay::Probed { number }, out);
+    }
+}
+
+impl Transport for MulticastTransport {
+    fn welcomed(&mut self, now: Time, link: &LinkSettings) {
+        self.rate.expect_loss(link.loss.rate);
+        // Workers may have hung up while no master listed this sender.
+        self.links.expect_workers(now);
+        self.links.counters.forget_reports();
+    }
+
+    fn obey(&mut self, order: Order, _: &mut Outbox) {
+        if let Order::RelayAssignment(assignment) = order {
+            self.rate.set_cap(assignment.bits_per_second);
+            self.links
+                .workers
+                .limit_queues(MAX_BYTES_WAITING_AT_A_WORKER / u64::from(assignment.relays.max(1)));
+            self.links.assign(assignment);
+        }
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        if link == self.socket_link {
+            return self.receive_socket_report(now, body, out);
+        }
+        if self.links.has(link) {
+            // The kernel acknowledges it.
+            self.count_message(0);
+        }
+        match self.links.receive(now, link, body, self.queue.has_room_for_repair()) {
+            Heard::Hello { name, earlier } => {
+                if let Some(earlier) = earlier {
+                    self.hang_up(now, earlier, out);
+                }
+                self.greet(now, link, name, out);
+            }
+            Heard::Malformed | Heard::Request(Event::AskFingerprints { .. }) => self.hang_up(now, link, out),
+            Heard::Request(event) => {
+                if let Event::Repair { request, .. } = &event {
+                    self.rate.count_lost(link, request.block.number, request.missing.len());
+                }
+                self.events.push_back(event);
+            }
+            Heard::Probe(number) => self.answer_probe(link, number, out),
+            Heard::Answer(answer) => self.send_to(link, &answer, out),
+            Heard::Nothing => {}
+        }
+    }
+
+    fn closed(&mut self, _: Time, link: LinkId) {
+        self.links.remove(link);
+        self.rate.forget(link);
+        self.announcer.take(link);
+        if let Some(open) = &mut self.open {
+            open.datagrams.remove_worker(link);
+        }
+    }
+
+    fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        self.rate.adjust(now);
+        self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len());
+        self.send_due(now, out);
+        self.announce_and_answer_probes(now, out);
+        self.measure_share(now);
+    }
+
+    fn due_at(&mut self, now: Time) -> Option<Time> {
+        let due_at = self.queue.due_at(self.rate.bits_per_second(), self.mtu()?);
+        let waits = self.is_paused(now) && !self.queue.has_repairs();
+        let due_at = due_at.map(|at| if waits { now + RECHECK_PAUSE_AFTER } else { at });
+        [due_at, self.announcer.due_at(), self.links.report_at()].into_iter().flatten().min()
+    }
+
+    fn take_report(&mut self, now: Time) -> Option<ToMaster> {
+        self.links.take_report(now, self.queue.take_fell_idle())
+    }
+
+    fn shut_down(&mut self, out: &mut Outbox) {
+        for link in self.links.workers.links().into_iter().chain([self.socket_link]) {
+            out.close(link);
+        }
+    }
+
+    fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.open.is_some() && self.links.assignment.is_some()
+    }
+
+    fn uses_its_rate(&self) -> bool {
+        self.share.is_used()
+    }
+
+    fn address(&self) -> Option<String> {
+        Some(self.open.as_ref()?.address.clone())
+    }
+
+    fn mtu(&self) -> Option<u16> {
+        Some(self.open.as_ref()?.datagrams.mtu())
+    }
+
+    fn has_room_for_stream(&self) -> bool {
+        self.is_connected() && self.queue.has_room(self.rate.bits_per_second())
+    }
+
+    fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, _: &mut Outbox) {
+        if burst.announcement.is_none() {
+            // It was planned before the MTU was known, which no honest master asks for.
+            return self.events.push_back(Event::Crossed(chunk));
+        }
+        self.links.counters.follow_sender(serial);
+        self.queue.push(now, Content::multicast(burst, Some(chunk)));
+    }
+
+    fn withdraw_stream(&mut self, _: &mut Outbox) {
+        self.queue.withdraw_stream();
+    }
+
+    fn room_for_fetch(&self, fetch: FetchId) -> Room {
+        match self.links.workers.address_of(fetch.link) {
+            Some(_) if self.has_room_for_stream() => Room::Free,
+            Some(_) => Room::Full,
+            None => Room::Closed,
+        }
+    }
+
+    fn send_fetched(&mut self, now: Time, _: FetchId, burst: Burst, _: &mut Outbox) {
+        self.queue.push(now, Content::Unicast { burst, purpose: Purpose::Fetch });
+    }
+
+    fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox) {
+        let (link, message) = (fetch.link, FromRelay::Fetched { number: fetch.ticket });
+        self.links.end_request(fetch);
+        if self.queue.has_room_for_end() {
+            self.queue.push_behind(Content::End { link, message });
+        } else {
+            self.send_to(link, &message, out);
+        }
+    }
+
+    fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox) {
+        let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
+        if let Some(open) = self.open.as_mut().filter(|_| is_for_the_asker) {
+            let wire_bytes = open.datagrams.send_short(asker.link, out);
+            self.links.counters.count(Purpose::Repair, 0, wire_bytes);
+            self.queue.charge(wire_bytes);
+        }
+        self.queue.push_repair(match is_for_the_asker {
+            true => Content::Unicast { burst, purpose: Purpose::Repair },
+            false => Content::multicast(burst, None),
+        });
+    }
+
+    fn end_repair(&mut self, asker: Asker, block: BlockId, _: &mut Outbox) {
+        self.queue.push_repair(Content::End { link: asker.link, message: FromRelay::Repaired { block } });
+    }
+}

@@ -1,0 +1,447 @@
+//! Lowers a sender's rate while the network carries less than its share of the cap.
+//!
+//! When workers at large lose much, the rate drops to what was delivered, and then creeps back. Workers that keep
+//! losing far more than the median are left out, so a bad port or a deaf worker slows nobody else. Loss that a lower
+//! rate does not cure is not congestion, and is put up with.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use reshuffle_node::{LinkId, Time, machine::ms};
+use rustc_hash::FxHashMap;
+
+/// The frames that are announced and those that are asked for are compared over this long.
+const INTERVAL: Duration = ms(100);
+/// Fewer say too little, and the interval goes on.
+const LEAST_FRAMES: u64 = 500;
+/// A request counts if it comes within this long of its announcement, and may count for twice as long.
+const AWAIT_REQUESTS_FOR: Duration = ms(2000);
+/// Beyond what is known not to be congestion.
+const TOLERATED_LOSS: f64 = 0.03;
+const DEEPEST_CUT: f64 = 0.25;
+const LEAST_BITS_PER_SECOND: f64 = 1e6;
+/// What was sent again before a cut waits in the connections, and keeps the network full for a while after it.
+const SETTLE_FOR: Duration = ms(700);
+const RECOVERY: f64 = 1.015;
+/// So long after a cut, whatever caused it has passed, and the rate rises faster.
+const FAST_RECOVERY_AFTER: Duration = ms(3000);
+const FAST_RECOVERY: f64 = 1.05;
+/// A cut has made no difference if loss and delivery are both within this share of what they were.
+const UNCHANGED_WITHIN: f64 = 0.3;
+/// Or if chance explains the change, at so many standard deviations.
+const CHANCE_DEVIATIONS: f64 = 3.0;
+/// Loss is incurable once so many cuts, or cuts to this share of the rate, have left it unchanged. One small cut says
+/// little, since other senders may have yet to make theirs.
+const CONCLUSIVE_CUTS: u32 = 3;
+const CONCLUSIVE_SHARE: f64 = 0.4;
+/// Even deep cuts are in vain while other senders still flood the switch. So before a new loss is put up with, the rate
+/// is halved once more and held for so long, in which the others make their cuts.
+const HOLD_FOR: Duration = ms(3000);
+/// Then loss that a cut did not cure is put to the test again.
+const TOLERATE_FOR: Duration = ms(20_000);
+/// How much of a worker's history is kept from one interval to the next.
+const MEMORY: f64 = 0.95;
+/// A worker is left out if its history is so much worse than twice the median's.
+const OUTLYING_LOSS: f64 = 0.1;
+/// A longer gap between two sends is idleness, and does not lower the measured rate.
+const LONGEST_GAP: Duration = ms(20);
+
+#[derive(Default)]
+pub struct RateController {
+    cap: Option<u64>,
+    /// Absent while the network has kept up.
+    limit: Option<f64>,
+    /// What `--loss` inflicts.
+    expected_loss: f64,
+    /// What a cut did not cure, and until when that holds.
+    incurable: (Frames, Time),
+    trial: Option<Trial>,
+    cut_at: Time,
+    /// The interval before lost too much. One alone may be a stall that has passed.
+    was_lossy: bool,
+    /// That interval's, unless a cut has come since.
+    previous: Frames,
+    interval: Interval,
+    /// Each worker's recent blocks that it has not asked about: the newer ones, and the older. A cut forgets them
+    /// all, since their loss says nothing of the new rate.
+    announced: [FxHashMap<(LinkId, u32), Announced>; 2],
+    /// Since the last cut.
+    positions: FxHashMap<LinkId, Position>,
+    age_announced_at: Time,
+    history: BTreeMap<LinkId, Frames>,
+    sent_at: Time,
+}
+
+struct Announced {
+    rate: Option<u64>,
+    /// Its worker's [`Position::announced_frames`], with its own.
+    end: u64,
+}
+
+#[derive(Default)]
+struct Position {
+    announced_frames: u64,
+    /// The end of the last block that the worker has asked about. It has evidently dealt with all before that.
+    settled_frames: u64,
+}
+
+/// The latest cuts, until it is known whether they help.
+#[derive(Clone, Copy, Default)]
+struct Trial {
+    before: Frames,
+    limit_before: Option<f64>,
+    cuts: u32,
+    /// What they have left of the rate.
+    share: f64,
+    /// Earlier intervals are not judged.
+    judged_from: Time,
+    has_held: bool,
+}
+
+impl Trial {
+    fn has_made_no_difference(&self, after: Frames) -> bool {
+        self.before.has_the_loss_of(after)
+    }
+
+    fn is_conclusive(&self) -> bool {
+        self.cuts >= CONCLUSIVE_CUTS || self.share <= CONCLUSIVE_SHARE
+    }
+}
+
+#[derive(Default)]
+struct Interval {
+    began_at: Time,
+    workers: BTreeMap<LinkId, Frames>,
+    announced_frames: u64,
+    /// The rate at which the last block went that was asked about. It may have risen since.
+    lossy_rate: Option<u64>,
+    sent_bytes: u64,
+    busy: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Frames {
+    announced: f64,
+    /// Those that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
+    settled: f64,
+    lost: f64,
+}
+
+impl Frames {
+    fn loss(self) -> f64 {
+        if self.lost < self.announced { self.lost / self.announced } else { 1.0 }
+    }
+
+    /// Exact where loss is heavy, however late or bunched the requests come. Light loss it overstates.
+    fn settled_loss(self) -> f64 {
+        (self.lost / self.settled.max(1.0)).min(1.0)
+    }
+
+    /// Of that, if frames are lost by chance.
+    fn variance(self) -> f64 {
+        self.settled_loss() * (1.0 - self.settled_loss()) / self.settled.max(LEAST_FRAMES as f64)
+    }
+
+    fn has_the_loss_of(self, later: Self) -> bool {
+        let loss = self.settled_loss();
+        let chance = CHANCE_DEVIATIONS * (self.variance() + later.variance()).sqrt();
+        (later.settled_loss() - loss).abs() <= chance.max(UNCHANGED_WITHIN * loss.min(1.0 - loss))
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            announced: self.announced + other.announced,
+            settled: self.settled + other.settled,
+            lost: self.lost + other.lost,
+        }
+    }
+}
+
+impl RateController {
+    pub fn set_cap(&mut self, bits_per_second: Option<u64>) {
+        self.cap = bits_per_second;
+    }
+
+    pub fn expect_loss(&mut self, share: f64) {
+        self.expected_loss = share;
+    }
+
+    pub fn bits_per_second(&self) -> Option<u64> {
+        self.cap.into_iter().chain(self.limit.map(|limit| limit as u64)).min()
+    }
+
+    pub fn count_sent(&mut self, now: Time, wire_bytes: u64) {
+        self.interval.sent_bytes += wire_bytes;
+        self.interval.busy += now.saturating_sub(mem::replace(&mut self.sent_at, now)).min(LONGEST_GAP);
+    }
+
+    pub fn count_announced(&mut self, worker: LinkId, block: u32, frames: u16) {
+        let rate = self.bits_per_second();
+        let position = self.positions.entry(worker).or_default();
+        position.announced_frames += u64::from(frames);
+        self.announced[0].insert((worker, block), Announced { rate, end: position.announced_frames });
+        self.interval.workers.entry(worker).or_default().announced += f64::from(frames);
+        self.interval.announced_frames += u64::from(frames);
+    }
+
+    /// Only a worker's first request for a block counts. It does so when it comes, however long the queues were.
+    pub fn count_lost(&mut self, worker: LinkId, block: u32, frames: usize) {
+        let announced = self.announced.iter_mut().find_map(|blocks| blocks.remove(&(worker, block)));
+        let Some((Announced { rate, end }, position)) = announced.zip(self.positions.get_mut(&worker)) else {
+            return;
+        };
+        let settled_frames = end.saturating_sub(position.settled_frames);
+        position.settled_frames += settled_frames;
+        self.interval.lossy_rate = rate;
+        let counts = self.interval.workers.entry(worker).or_default();
+        counts.settled += settled_frames as f64;
+        counts.lost += frames as f64;
+    }
+
+    pub fn forget(&mut self, worker: LinkId) {
+        self.history.remove(&worker);
+        self.positions.remove(&worker);
+        self.interval.workers.remove(&worker);
+    }
+
+    pub fn adjust(&mut self, now: Time) {
+        if now >= self.age_announced_at {
+            self.age_announced_at = now + AWAIT_REQUESTS_FOR;
+            self.announced = [FxHashMap::default(), mem::take(&mut self.announced[0])];
+        }
+        if now < self.interval.began_at + INTERVAL || self.interval.announced_frames < LEAST_FRAMES {
+            return;
+        }
+        let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
+        let Some(common) = self.common_frames(&interval) else { return };
+        let previous = mem::replace(&mut self.previous, common);
+        if self.trial.is_none_or(|trial| interval.began_at >= trial.judged_from) {
+            self.judge(now, common, previous, &interval);
+        }
+    }
+
+    /// Adds the interval to each worker's history, and returns its frames at those that do not stand out.
+    fn common_frames(&mut self, interval: &Interval) -> Option<Frames> {
+        let mut losses = Vec::new();
+        for (&worker, frames) in &interval.workers {
+            let history = self.history.entry(worker).or_default();
+            history.announced = MEMORY * history.announced + frames.announced;
+            history.lost = MEMORY * history.lost + frames.lost;
+            losses.push((history.loss(), *frames));
+        }
+        losses.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (median, _) = losses[losses.len().checked_sub(1)? / 2];
+        let common = losses.into_iter().filter(|(loss, _)| *loss <= 2.0 * median + OUTLYING_LOSS);
+        Some(common.map(|(_, frames)| frames).fold(Frames::default(), Frames::and))
+    }
+
+    fn judge(&mut self, now: Time, frames: Frames, previous: Frames, interval: &Interval) {
+        let loss = frames.loss();
+        let measured = 8.0 * interval.sent_bytes as f64 / interval.busy.as_secs_f64().max(1e-3);
+        let at_most = |rate: Option<u64>| rate.map_or(measured, |rate| measured.min(rate as f64));
+        let incurable_loss = if now < self.incurable.1 { self.incurable.0.settled_loss() } else { 0.0 };
+        let is_lossy = loss > TOLERATED_LOSS + 1.5 * incurable_loss.max(self.expected_loss);
+        let was_lossy = mem::replace(&mut self.was_lossy, is_lossy);
+        let last_trial = self.trial.take();
+        let trial = last_trial.filter(|trial| trial.has_made_no_difference(frames));
+        if let Some(trial) = trial.filter(Trial::is_conclusive) {
+            if !trial.has_held && !self.incurable.0.has_the_loss_of(frames) {
+                self.limit = self.limit.map(|limit| (limit / 2.0).max(LEAST_BITS_PER_SECOND));
+                self.trial = Some(Trial { judged_from: now + HOLD_FOR, has_held: true, ..trial });
+                return;
+            }
+            tracing::debug!(loss, "a lower rate has not cured the loss");
+            self.limit = trial.limit_before;
+            self.incurable = (frames, now + TOLERATE_FOR);
+        } else if is_lossy && was_lossy {
+            // Repairs hold up the stream, so requests gather in one interval and are few in the next.
+            let loss = loss.max(frames.and(previous).loss());
+            let delivered = (1.0 - loss).max(DEEPEST_CUT);
+            let limit = (at_most(interval.lossy_rate) * delivered).max(LEAST_BITS_PER_SECOND);
+            tracing::debug!(loss, bits_per_second = limit, "workers at large lose frames; slowing down");
+            // Only cuts that have helped are kept, should the next ones make no difference.
+            let vain = last_trial.filter(|trial| frames.settled_loss() >= trial.before.settled_loss());
+            let limit_before = vain.map_or(self.limit, |trial| trial.limit_before);
+            let trial =
+                trial.unwrap_or(Trial { before: frames, limit_before, share: 1.0, ..Trial::default() });
+            let (cuts, share) = (trial.cuts + 1, trial.share * delivered);
+            self.trial = Some(Trial { cuts, share, judged_from: now + SETTLE_FOR, ..trial });
+            (self.limit, self.cut_at) = (Some(limit), now);
+            (self.announced, self.positions, self.previous) = Default::default();
+        } else if !is_lossy {
+            let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
+            let sent = at_most(self.bits_per_second());
+            self.limit = self.limit.map(|limit| limit * growth).filter(|&limit| limit < 4.0 * sent);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, collections::VecDeque};
+
+    use super::*;
+
+    const CAP: u64 = 800_000_000;
+
+    fn mean_rate(controller: &mut RateController, loss_at: impl Fn(u64, f64) -> f64) -> f64 {
+        mean_rate_if_requests_take(|_| Duration::ZERO, controller, loss_at)
+    }
+
+    /// The mean rate over the second half of 40 s, as a share of the cap, if each of nine workers loses so much.
+    fn mean_rate_if_requests_take(
+        delay_at: impl Fn(u64) -> Duration,
+        controller: &mut RateController,
+        loss_at: impl Fn(u64, f64) -> f64,
+    ) -> f64 {
+        controller.set_cap(Some(CAP));
+        let mut requests = VecDeque::new();
+        let (start, mut total) = (controller.sent_at, 0.0);
+        for step in 1..=4000 {
+            let (now, rate) = (start + ms(10 * step), controller.bits_per_second().unwrap());
+            let number = now.as_millis() as u32;
+            controller.count_sent(now, rate / 800);
+            for worker in 0..9 {
+                let loss = loss_at(worker, rate as f64 / CAP as f64).max(0.0);
+                controller.count_announced(LinkId(worker), number, 1000);
+                requests.push_back((now + delay_at(step), LinkId(worker), number, (1000.0 * loss) as usize));
+            }
+            while let Some((_, worker, number, frames)) = requests.pop_front_if(|it| it.0 <= now) {
+                controller.count_lost(worker, number, frames);
+            }
+            controller.adjust(now);
+            total += if step > 2000 { rate as f64 } else { 0.0 };
+        }
+        total / 2000.0 / CAP as f64
+    }
+
+    #[test]
+    fn the_rate_follows_a_slower_network_down_and_up_again() {
+        let controller = &mut RateController::default();
+        for carried in [0.5, 0.1, 0.7, 0.01, 1.0] {
+            let rate = mean_rate(controller, |_, rate| 1.0 - carried / rate);
+            assert!((0.95..1.1).contains(&(rate / carried)), "{rate} for {carried}");
+        }
+    }
+
+    #[test]
+    fn it_does_so_behind_long_queues_too() {
+        for delay in [50, 300, 600].map(ms) {
+            let rate = mean_rate_if_requests_take(
+                |_| delay,
+                &mut RateController::default(),
+                |_, rate| 1.0 - 0.5 / rate,
+            );
+            assert!((0.475..0.55).contains(&rate), "{rate} after {delay:?}");
+        }
+    }
+
+    #[test]
+    fn it_does_so_though_another_sender_takes_up_what_its_first_cut_frees() {
+        let calls = Cell::new(0);
+        let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 900 {
+            0..2 => 0.3,
+            _ => 1.0 - 0.7 / rate,
+        };
+        let controller = &mut RateController::default();
+        assert!((0.66..0.77).contains(&mean_rate(controller, loss_at)));
+        assert_eq!(controller.incurable.0.settled_loss(), 0.0);
+    }
+
+    #[test]
+    fn it_does_so_though_other_senders_hide_its_cuts_for_seconds() {
+        for (loss, late_steps) in [(0.3, 300), (0.5, 300), (0.7, 100), (0.7, 300)] {
+            let calls = Cell::new(0);
+            let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 9 < late_steps {
+                true => loss,
+                false => 1.0 - (1.0 - loss) / rate,
+            };
+            let controller = &mut RateController::default();
+            mean_rate(controller, loss_at);
+            assert_eq!(controller.incurable.1, Time::ZERO, "{loss} passed for incurable");
+        }
+    }
+
+    #[test]
+    fn a_cut_is_as_deep_as_the_loss_though_few_requests_fall_in_the_last_interval() {
+        let mut controller = RateController::default();
+        controller.set_cap(Some(CAP));
+        for (number, lost) in [(1, 950), (2, 50)] {
+            let now = INTERVAL * number;
+            controller.count_sent(now, CAP / 80);
+            controller.count_announced(LinkId(0), number, 1000);
+            controller.count_lost(LinkId(0), number, lost);
+            controller.adjust(now);
+        }
+        assert_eq!(controller.bits_per_second(), Some(CAP / 2));
+    }
+
+    #[test]
+    fn loss_of_all_or_most_slows_nobody_though_requests_come_in_bunches() {
+        for (loss, bunch_steps) in [(1.0, 3), (1.0, 7), (0.95, 3), (0.95, 7), (0.75, 7)] {
+            let delay_at = |step| ms(10 * (bunch_steps - step % bunch_steps));
+            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), |_, _| loss);
+            assert!(rate > 0.9, "{rate} if {loss} is lost");
+
+            let loss_at = |_, rate| 1.0 - (1.0 - loss).max(0.02) / rate;
+            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), loss_at);
+            assert!(rate < 1.2 * (1.0 - loss).max(0.02), "{rate} if {loss} is lost to congestion");
+        }
+    }
+
+    #[test]
+    fn a_moment_in_which_everything_is_lost_slows_nobody() {
+        let calls = Cell::new(0);
+        // For 30 ms in every 5 s.
+        let loss_at = |_, _| f64::from((27..54).contains(&(calls.replace(calls.get() + 1) % 4500)));
+        assert_eq!(mean_rate(&mut RateController::default(), loss_at), 1.0);
+    }
+
+    #[test]
+    fn neither_a_few_deaf_workers_nor_loss_at_any_rate_slows_the_rest() {
+        assert_eq!(mean_rate(&mut RateController::default(), |worker, _| f64::from(worker < 4)), 1.0);
+        for loss in [0.01, 0.2, 1.0] {
+            // Such loss is put to the test again now and then.
+            assert!(mean_rate(&mut RateController::default(), |_, _| loss) > 0.95, "{loss}");
+        }
+    }
+
+    #[test]
+    #[ignore = "a known issue"]
+    fn loss_that_wavers_at_any_rate_does_not_sink_the_rate() {
+        let calls = Cell::new(0);
+        // Each for 2 s.
+        let loss_at = |_, _| [0.05, 0.3][calls.replace(calls.get() + 1) / 1800 % 2];
+        let rate = mean_rate(&mut RateController::default(), loss_at);
+        assert!(rate > 0.2, "{rate}");
+    }
+
+    #[test]
+    #[ignore = "a known issue"]
+    fn the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down() {
+        let mut controller = RateController::default();
+        controller.set_cap(Some(CAP));
+        let mut number = 0;
+        // At a low rate, it takes seconds to send an interval's frames.
+        let mut interval = |controller: &mut RateController, lost| {
+            number += 1;
+            let now = HOLD_FOR * number;
+            controller.count_sent(now, controller.bits_per_second().unwrap() / 400);
+            controller.count_announced(LinkId(0), number, 1000);
+            controller.count_lost(LinkId(0), number, lost);
+            controller.adjust(now);
+        };
+        while !controller.trial.is_some_and(|trial| trial.has_held) {
+            interval(&mut controller, 1000);
+        }
+        (0..5).for_each(|_| interval(&mut controller, 0));
+        assert_eq!(controller.bits_per_second(), Some(CAP));
+    }
+
+    #[test]
+    fn near_total_loss_a_change_that_chance_explains_is_no_difference() {
+        let losing = |lost| Frames { announced: 1000.0, settled: 1000.0, lost };
+        let trial = Trial { before: losing(1000.0), cuts: 1, share: 0.5, ..Trial::default() };
+        assert!(trial.has_made_no_difference(losing(995.0)));
+        assert!(!trial.has_made_no_difference(losing(950.0)));
+    }
+}

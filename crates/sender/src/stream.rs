@@ -1,0 +1,170 @@
+//! This sender's part of the broadcast: plans the assigned segments, has them encoded, and follows their bursts
+//! until they have crossed the link.
+
+use std::ops::Range;
+
+use reshuffle_node::{Outbox, Time};
+use reshuffle_plan::{JobSpec, Membership, Needs, SizeProfile, WorkerIx};
+use reshuffle_wire::control::{Goal, ToMaster};
+
+use super::{
+    assignment::Assignment,
+    encode::Batch,
+    planner::{PlanTask, PlannedSegment, Planner},
+    pool::{Task, TaskPool},
+    queue::SendQueue,
+    repair::RepairCache,
+    transport::{Burst, ChunkId, Transport},
+};
+
+/// A chunk is urgent if reads waited for it when it was assigned. They may have come to wait for any other since.
+const URGENT_IN_A_ROW: usize = 2;
+
+pub struct StreamSender {
+    /// Absent until the master names its first goal.
+    assignment: Option<Assignment>,
+    chunks_assigned: u64,
+    planner: Planner,
+    queue: SendQueue<(ChunkId, Burst)>,
+}
+
+impl StreamSender {
+    pub fn new(max_needs_bytes: u64) -> Self {
+        let planner = Planner::new(max_needs_bytes);
+        Self { assignment: None, chunks_assigned: 0, planner, queue: SendQueue::new(URGENT_IN_A_ROW) }
+    }
+
+    /// Drops the last goal's work, and withdraws its bursts from the transport if they are of no more use.
+    pub fn begin_goal(
+        &mut self,
+        goal: Goal,
+        serial: u64,
+        spec: &JobSpec,
+        members: Membership,
+        transport: &mut dyn Transport,
+        out: &mut Outbox,
+    ) {
+        let withdraws = self.assignment.as_ref().is_some_and(|last| last.is_made_useless_by(goal));
+        tracing::debug!(?goal, serial, members = members.count(), withdraws, "began a goal");
+        if withdraws {
+            transport.withdraw_stream(out);
+        }
+        self.assignment = Some(Assignment::new(goal, serial));
+        self.planner.begin_goal(spec, members);
+        self.queue.clear();
+    }
+
+    /// Drops all work that has yet to leave. A new master assigns the segments afresh.
+    pub fn abandon(&mut self) {
+        if let Some(assignment) = &mut self.assignment {
+            assignment.clear();
+        }
+        self.queue.clear();
+    }
+
+    pub fn set_needs(&mut self, worker: WorkerIx, needs: Needs) {
+        self.planner.set_needs(worker, needs);
+    }
+
+    pub fn assign(&mut self, segments: Range<u32>, is_urgent: bool) {
+        if let Some(assignment) = &mut self.assignment {
+            self.chunks_assigned += 1;
+            assignment.add(ChunkId(self.chunks_assigned), segments, is_urgent);
+        }
+    }
+
+    /// Gives the pool batches to encode, and has more planned before those run out.
+    pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
+        self.queue.submit(pool, sizes);
+        if self.queue.waiting_batches() < pool.width()
+            && let Some(assignment) = &self.assignment
+            && let Some(task) = self.planner.start(assignment)
+        {
+            pool.submit(Task::Plan(Box::new(task)));
+        }
+    }
+
+    /// The batches' frames will fit `mtu`, if there is one.
+    pub fn planned(&mut self, task: PlanTask, mtu: Option<u16>) {
+        for PlannedSegment { chunk, segment, mut batches } in self.planner.finish(task) {
+            for batch in &mut batches {
+                batch.mtu = mtu;
+            }
+            if let Some(assignment) = self.assignment_with(chunk) {
+                assignment.record_planned(chunk, segment, batches.len());
+                self.queue.add(batches);
+            }
+        }
+    }
+
+    /// Queues the bursts of a batch that is back from the pool, and the batch again if it has more.
+    pub fn encoded(&mut self, chunk: ChunkId, mut batch: Batch, repairs: &mut RepairCache) {
+        self.queue.take_back(&batch);
+        let Some(assignment) = self.assignment_with(chunk) else { return };
+        assignment.add_pieces(chunk, batch.encoded.len());
+        if batch.is_done() {
+            assignment.finish_piece(chunk);
+        }
+        for block in batch.encoded.drain(..) {
+            self.push_ready(chunk, block.burst());
+            repairs.keep(block);
+        }
+        if !batch.is_done() {
+            self.queue.resume(batch);
+        }
+    }
+
+    pub fn is_in_reading_order(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| assignment.goal.early_start.is_some())
+    }
+
+    pub fn is_encoding(&self) -> bool {
+        self.queue.is_encoding()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.queue.first_ready().is_some()
+    }
+
+    /// Sends one burst if there is one and the transport has room, and returns its bytes.
+    pub fn send_next(&mut self, now: Time, transport: &mut dyn Transport, out: &mut Outbox) -> Option<usize> {
+        let serial = self.assignment.as_ref()?.serial;
+        if !transport.has_room_for_stream() {
+            return None;
+        }
+        let (chunk, burst) = self.queue.pop_ready()?;
+        let bytes = burst.frames.len();
+        transport.send_stream(now, chunk, burst, serial, out);
+        Some(bytes)
+    }
+
+    pub fn crossed(&mut self, chunk: ChunkId) {
+        if let Some(assignment) = self.assignment_with(chunk) {
+            assignment.finish_piece(chunk);
+        }
+    }
+
+    pub fn send_again(&mut self, chunk: ChunkId, burst: Burst) {
+        if self.assignment_with(chunk).is_some() {
+            self.push_ready(chunk, burst);
+        }
+    }
+
+    /// A report for each chunk that has wholly crossed the link since the last call.
+    pub fn take_reports(&mut self) -> Vec<ToMaster> {
+        let Some(assignment) = &mut self.assignment else { return Vec::new() };
+        let goal = assignment.goal.id;
+        assignment.take_sent().into_iter().map(|segments| ToMaster::Sent { goal, segments }).collect()
+    }
+
+    fn push_ready(&mut self, chunk: ChunkId, burst: Burst) {
+        let bytes = burst.frames.len();
+        let is_urgent = self.assignment.as_ref().is_some_and(|assignment| assignment.is_urgent(chunk));
+        self.queue.push_ready((chunk, burst), bytes, is_urgent);
+    }
+
+    /// The assignment, unless the chunk has been abandoned.
+    fn assignment_with(&mut self, chunk: ChunkId) -> Option<&mut Assignment> {
+        self.assignment.as_mut().filter(|assignment| assignment.contains(chunk))
+    }
+}

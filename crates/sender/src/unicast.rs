@@ -1,0 +1,274 @@
+//! The sender's part under `--transport peers`. Each sample has one receiver, so a relay would have nothing to copy.
+//! The sender paces itself to its share of the cap.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_node::{
+    Action, LinkId, Memory, Outbox, Time, fan_out::Workers, listener::Listener, machine::ms, pacer::Pacer,
+};
+use reshuffle_plan::{Fingerprint, JobId, JobSpec};
+use reshuffle_wire::{
+    control::{LinkSettings, Order, ToMaster},
+    frame::{BlockId, Incarnation},
+    message,
+    relay::{FromRelay, Purpose},
+};
+
+use super::{
+    transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
+};
+
+const USES_ITS_RATE_FOR: Duration = ms(200);
+/// So much waits for the link, which keeps it busy while the encoders are not.
+const WINDOW: Duration = ms(50);
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// What may wait besides, in answers that need no room. Beyond it, requests for those are turned away.
+const MAX_WAITING_BYTES: u64 = 128 << 20;
+
+pub struct UnicastTransport {
+    listener: Listener,
+    links: WorkerLinks,
+    /// Repairs go first.
+    repairs: VecDeque<Waiting>,
+    others: VecDeque<Waiting>,
+    waiting_bytes: u64,
+    pacer: Pacer,
+    /// When the cap last held anything back, if that was lately.
+    held_back_at: Option<Time>,
+    events: VecDeque<Event>,
+}
+
+enum Waiting {
+    Stream(ChunkId, Burst),
+    Answer(Purpose, Burst),
+    Message(LinkId, Bytes),
+}
+
+impl Waiting {
+    fn memory_bytes(&self) -> u64 {
+        let (Self::Stream(_, Burst { frames: bytes, .. })
+        | Self::Answer(_, Burst { frames: bytes, .. })
+        | Self::Message(_, bytes)) = self;
+        (size_of::<Self>() + bytes.len()) as u64
+    }
+}
+
+impl UnicastTransport {
+    pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
+        Self {
+            listener: Listener::open(out),
+            links: WorkerLinks::new(job, Workers::new(incarnation.into(), memory)),
+            repairs: VecDeque::new(),
+            others: VecDeque::new(),
+            waiting_bytes: 0,
+            pacer: Pacer::default(),
+            held_back_at: None,
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Sends a short message, which does not wait its turn.
+    fn tell(&mut self, link: LinkId, message: &FromRelay, out: &mut Outbox) {
+        self.links.counters.tally().link_bytes += out.send(link, message);
+    }
+
+    fn push(&mut self, waiting: Waiting) {
+        self.waiting_bytes += waiting.memory_bytes();
+        self.others.push_back(waiting);
+    }
+
+    fn push_repair(&mut self, waiting: Waiting) {
+        self.waiting_bytes += waiting.memory_bytes();
+        self.repairs.push_back(waiting);
+    }
+
+    /// Queues the last answer to one of a worker's open requests.
+    fn end_request(&mut self, request: FetchId, answer: &FromRelay) {
+        self.links.end_request(request);
+        self.push(Waiting::Message(request.link, message::encode(answer)));
+    }
+
+    /// Whether all but repairs must wait, because workers would miss the stream or drop it.
+    fn is_paused(&mut self, now: Time) -> bool {
+        (self.links.awaits_workers(now) && self.has_stream_waiting()) || self.links.must_pause(now, 1)
+    }
+
+    fn has_stream_waiting(&self) -> bool {
+        self.others.iter().any(|waiting| matches!(waiting, Waiting::Stream(..)))
+    }
+
+    fn is_idle(&self) -> bool {
+        self.repairs.is_empty() && self.others.is_empty()
+    }
+
+    fn pop_due(&mut self, now: Time) -> Option<Waiting> {
+        if now < self.pacer.free_at() || (self.repairs.is_empty() && self.is_paused(now)) {
+            return None;
+        }
+        let waiting = self.repairs.pop_front().or_else(|| self.others.pop_front())?;
+        self.waiting_bytes -= waiting.memory_bytes();
+        Some(waiting)
+    }
+
+    /// Returns the bytes that crossed the link.
+    fn send(&mut self, now: Time, waiting: Waiting, out: &mut Outbox) -> u64 {
+        let (purpose, burst) = match waiting {
+            Waiting::Stream(chunk, burst) => {
+                self.events.push_back(Event::Crossed(chunk));
+                (Purpose::Stream, burst)
+            }
+            Waiting::Answer(purpose, burst) => (purpose, burst),
+            Waiting::Message(link, message) => {
+                let bytes = message.len() as u64;
+                self.links.counters.tally().link_bytes += bytes;
+                out.send_parts(link, message, []);
+                return bytes;
+            }
+        };
+        self.links.counters.tally().overflows +=
+            self.links.workers.deliver(now, &burst.to, &burst.frames, out);
+        self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
+        burst.frames.len() as u64
+    }
+}
+
+impl Transport for UnicastTransport {
+    fn welcomed(&mut self, now: Time, link: &LinkSettings) {
+        self.links.workers.set_loss(link.loss.clone());
+        self.links.expect_workers(now);
+        self.links.counters.forget_reports();
+    }
+
+    fn obey(&mut self, order: Order, _: &mut Outbox) {
+        if let Order::RelayAssignment(assignment) = order {
+            self.pacer.bits_per_second = assignment.bits_per_second;
+            self.links.assign(assignment);
+        }
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        if self.listener.is(link) {
+            return self.listener.receive(body, out);
+        }
+        match self.links.receive(now, link, body, self.waiting_bytes < MAX_WAITING_BYTES) {
+            Heard::Hello { earlier, .. } => {
+                out.actions.extend(earlier.map(Action::Close));
+                self.tell(link, &FromRelay::Probed { number: 0 }, out);
+            }
+            // Workers that ask without waiting for the answers could otherwise fill the queue.
+            Heard::Request(Event::AskFingerprints { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
+                self.links.end_request(id);
+                self.tell(
+                    link,
+                    &FromRelay::Fingerprints { number: id.ticket, fingerprints: Vec::new() },
+                    out,
+                );
+            }
+            Heard::Request(event) => self.events.push_back(event),
+            Heard::Probe(number) => self.tell(link, &FromRelay::Probed { number }, out),
+            Heard::Answer(answer) => self.tell(link, &answer, out),
+            Heard::Nothing => {}
+            Heard::Malformed => {
+                out.close(link);
+                self.links.remove(link);
+            }
+        }
+    }
+
+    fn closed(&mut self, _: Time, link: LinkId) {
+        self.links.remove(link);
+    }
+
+    fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        while let Some(waiting) = self.pop_due(now) {
+            let bytes = self.send(now, waiting, out);
+            self.pacer.charge(now, bytes);
+        }
+        if !self.is_idle() && now < self.pacer.free_at() {
+            self.held_back_at = Some(now);
+        }
+        self.held_back_at.take_if(|at| now > *at + USES_ITS_RATE_FOR);
+        if self.links.has_probes() && !self.has_stream_waiting() {
+            for (link, number) in self.links.take_probes() {
+                self.tell(link, &FromRelay::Probed { number }, out);
+            }
+        }
+    }
+
+    fn due_at(&mut self, now: Time) -> Option<Time> {
+        let waits = self.repairs.is_empty() && self.is_paused(now);
+        let send_at = if waits { now + RECHECK_PAUSE_AFTER } else { self.pacer.free_at() };
+        Some(send_at).filter(|_| !self.is_idle()).into_iter().chain(self.links.report_at()).min()
+    }
+
+    fn take_report(&mut self, now: Time) -> Option<ToMaster> {
+        self.links.take_report(now, self.is_idle())
+    }
+
+    fn shut_down(&mut self, out: &mut Outbox) {
+        self.listener.close(out);
+        for link in self.links.workers.links() {
+            out.close(link);
+        }
+    }
+
+    fn uses_its_rate(&self) -> bool {
+        self.held_back_at.is_some()
+    }
+
+    fn address(&self) -> Option<String> {
+        self.listener.address().cloned()
+    }
+
+    fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    fn is_connected(&self) -> bool {
+        self.listener.address().is_some() && self.links.assignment.is_some()
+    }
+
+    fn has_room_for_stream(&self) -> bool {
+        self.is_connected() && self.waiting_bytes <= self.pacer.bytes_in(WINDOW, MAX_WINDOW_BYTES)
+    }
+
+    fn send_stream(&mut self, _: Time, chunk: ChunkId, burst: Burst, serial: u64, _: &mut Outbox) {
+        self.links.counters.follow_sender(serial);
+        self.push(Waiting::Stream(chunk, burst));
+    }
+
+    fn withdraw_stream(&mut self, _: &mut Outbox) {
+        self.others.retain(|waiting| !matches!(waiting, Waiting::Stream(..)));
+        self.waiting_bytes = self.repairs.iter().chain(&self.others).map(Waiting::memory_bytes).sum();
+    }
+
+    fn room_for_fetch(&self, fetch: FetchId) -> Room {
+        match (self.links.has(fetch.link), self.has_room_for_stream()) {
+            (false, _) => Room::Closed,
+            (true, false) => Room::Full,
+            (true, true) => Room::Free,
+        }
+    }
+
+    fn send_fetched(&mut self, _: Time, _: FetchId, burst: Burst, _: &mut Outbox) {
+        self.push(Waiting::Answer(Purpose::Fetch, burst));
+    }
+
+    fn end_fetch(&mut self, fetch: FetchId, _: &mut Outbox) {
+        self.end_request(fetch, &FromRelay::Fetched { number: fetch.ticket });
+    }
+
+    fn send_fingerprints(&mut self, asked: FetchId, fingerprints: Vec<Fingerprint>, _: &mut Outbox) {
+        self.end_request(asked, &FromRelay::Fingerprints { number: asked.ticket, fingerprints });
+    }
+
+    fn send_repair(&mut self, _: Asker, burst: Burst, _: &mut Outbox) {
+        self.push_repair(Waiting::Answer(Purpose::Repair, burst));
+    }
+
+    fn end_repair(&mut self, asker: Asker, block: BlockId, _: &mut Outbox) {
+        self.push_repair(Waiting::Message(asker.link, message::encode(&FromRelay::Repaired { block })));
+    }
+}

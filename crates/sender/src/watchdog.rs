@@ -1,0 +1,55 @@
+//! Notices that reads hang, as on a dead mount. The event loop would go on for ever, and look healthy.
+
+use std::time::Duration;
+
+use reshuffle_node::{Time, machine::ms};
+
+const FIRST_PATIENCE: Duration = ms(30_000);
+const MOST_PATIENCE: Duration = ms(480_000);
+
+pub struct ReadWatchdog {
+    /// What is read.
+    subject: &'static str,
+    /// It doubles whenever a hang ends by itself. Two very slow senders would otherwise lose their work to each
+    /// other for ever.
+    patience: Duration,
+    reads_made: u64,
+    /// Since when reads have been under way, and none has ended.
+    waiting_since: Option<Time>,
+    hangs: bool,
+}
+
+impl ReadWatchdog {
+    pub fn new(subject: &'static str) -> Self {
+        Self { subject, patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
+    }
+
+    /// Takes the count of reads that have ended. It is absent while none is under way.
+    pub fn watch(&mut self, now: Time, reads_made: Option<u64>) {
+        let since = self.waiting_since.filter(|_| reads_made == Some(self.reads_made));
+        self.waiting_since = reads_made.map(|_| since.unwrap_or(now));
+        self.reads_made = reads_made.unwrap_or(self.reads_made);
+        let hangs = self.waiting_since.is_some_and(|since| now >= since + self.patience);
+        match (std::mem::replace(&mut self.hangs, hangs), hangs) {
+            (false, true) => {
+                tracing::warn!("no read of the {} has ended for {:?}", self.subject, self.patience)
+            }
+            (true, false) => {
+                tracing::info!("reads of the {} end again", self.subject);
+                self.patience = (2 * self.patience).min(MOST_PATIENCE);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.hangs
+    }
+
+    /// What to report to the master.
+    pub fn problem(&self) -> Option<String> {
+        let (subject, seconds) = (self.subject, self.patience.as_secs());
+        self.hangs
+            .then(|| format!("no read of the {subject} has ended for over {seconds} s; check its storage"))
+    }
+}

@@ -1,0 +1,144 @@
+//! Blocks in memory, between the network and the disk: waiting, being decoded, or decoded.
+//!
+//! Several batches are decoded at once, but blocks leave in the order in which they came. So one count says
+//! how far the disk has got. The backlog is bounded: while it is full, the worker does not read from its relays.
+
+use std::{collections::VecDeque, time::Duration};
+
+use reshuffle_node::{Memory, Time, machine::ms};
+use reshuffle_plan::{Label, Mask};
+use reshuffle_wire::{message::Malformed, pool::Pool};
+
+use super::contents::Contents;
+use crate::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, MOST_DECODES};
+
+const MOST_BYTES: u64 = 32 << 20;
+const MOST_SHARE_OF_MEMORY: u64 = 16;
+/// Enough to be worth a task, and little enough that a burst is spread over threads.
+const BATCH_BYTES: u64 = 2 << 20;
+/// A batch costs four thread switches, so tiny blocks wait this long for others, unless so many bytes have come.
+const GATHER_FOR: Duration = ms(4);
+const GATHER_BYTES: u64 = 128 << 10;
+const IDLE_BUFFER_BYTES: usize = 16 << 20;
+
+pub struct Backlog {
+    waiting: VecDeque<ArrivedBlock>,
+    waiting_bytes: u64,
+    /// When those are decoded, however few they are.
+    pub decode_at: Option<Time>,
+    /// Batches in order, from number `first_batch` on. Each is absent until its task has ended.
+    decoding: VecDeque<Option<Vec<DecodedBlock>>>,
+    first_batch: u64,
+    decoded: VecDeque<DecodedBlock>,
+    bytes: u64,
+    most_bytes: u64,
+    buffers: Pool,
+    /// How many blocks have ever come in, and left.
+    pub accepted: u64,
+    pub taken: u64,
+}
+
+impl Backlog {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            decode_at: None,
+            decoding: VecDeque::new(),
+            first_batch: 0,
+            decoded: VecDeque::new(),
+            bytes: 0,
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
+            buffers: Pool::keeping(IDLE_BUFFER_BYTES),
+            accepted: 0,
+            taken: 0,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= self.most_bytes
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.bytes >= self.most_bytes / 2
+    }
+
+    pub fn is_decoding(&self) -> bool {
+        !self.decoding.is_empty()
+    }
+
+    pub fn buffers(&self) -> &Pool {
+        &self.buffers
+    }
+
+    pub fn accept(&mut self, block: ArrivedBlock, contents: &Contents) -> Result<(), Malformed> {
+        for label in &block.header.labels {
+            let (least, most) = contents.sizes.bounds(label.sample);
+            if !(least..=most).contains(&label.size) {
+                return Err(Malformed("label"));
+            }
+        }
+        self.bytes += block.memory_bytes();
+        self.waiting_bytes += block.memory_bytes();
+        self.accepted += 1;
+        self.waiting.push_back(block);
+        Ok(())
+    }
+
+    /// Absent if too little waits, or enough is being decoded.
+    pub fn begin_decode(&mut self, now: Time, contents: &Contents) -> Option<DecodeTask> {
+        if self.waiting.is_empty()
+            || self.decoding.iter().filter(|batch| batch.is_none()).count() >= MOST_DECODES
+        {
+            return None;
+        }
+        if now < *self.decode_at.get_or_insert(now + GATHER_FOR) && self.waiting_bytes < GATHER_BYTES {
+            return None;
+        }
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(block) = self.waiting.pop_front()
+        {
+            bytes += block.memory_bytes();
+            let labels = &block.header.labels;
+            let wants =
+                labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample)));
+            let read =
+                |it: &Label| contents.store.begin_read(it).filter(|_| !contents.plan.is_forgone(it.sample));
+            let side_information = labels.iter().map(read).collect();
+            blocks.push(BlockToDecode { block, wants, side_information });
+        }
+        self.waiting_bytes -= bytes;
+        self.decode_at.take_if(|_| self.waiting.is_empty());
+        let batch = self.first_batch + self.decoding.len() as u64;
+        self.decoding.push_back(None);
+        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone() })
+    }
+
+    pub fn finish_decode(&mut self, decoded: Decoded) {
+        let earlier = self.decoding[(decoded.batch - self.first_batch) as usize].replace(decoded.blocks);
+        assert!(earlier.is_none(), "a batch was decoded twice");
+        while let Some(Some(blocks)) = self.decoding.pop_front_if(|batch| batch.is_some()) {
+            self.first_batch += 1;
+            self.decoded.extend(blocks);
+        }
+    }
+
+    /// Drops the blocks that wait to be decoded. There must be no others.
+    pub fn clear(&mut self) {
+        assert!(self.decoding.is_empty() && self.decoded.is_empty(), "blocks leave in order");
+        self.waiting.clear();
+        (self.bytes, self.waiting_bytes, self.decode_at, self.taken) = (0, 0, None, self.accepted);
+    }
+
+    pub fn peek_decoded(&self) -> Option<&DecodedBlock> {
+        self.decoded.front()
+    }
+
+    pub fn take_decoded(&mut self) -> Option<DecodedBlock> {
+        let block = self.decoded.pop_front()?;
+        self.bytes -= block.memory_bytes;
+        self.taken += 1;
+        Some(block)
+    }
+}

@@ -1,0 +1,152 @@
+//! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
+//! of what is held goes through here, so the two always agree.
+
+use reshuffle_plan::{Budget, DiskPlan, Label, SampleId, Share, SizeProfile};
+use reshuffle_store::{Round, Store};
+
+use crate::tasks::{DecodedBlock, Piece};
+
+pub struct Contents {
+    pub store: Store,
+    pub plan: DiskPlan,
+    pub sizes: SizeProfile,
+    /// Rises whenever the segment limit may have moved.
+    pub changes: u64,
+    /// Rises whenever something may have to be fetched that did not before.
+    pub shortages: u64,
+    pub damaged_samples: u64,
+    /// Those that were changed on their way here.
+    pub spoilt_blocks: u64,
+}
+
+impl Contents {
+    /// Keeps all that the store holds, until there is a plan.
+    pub fn new(store: Store, sizes: SizeProfile) -> Self {
+        let all = store.samples().map(|(sample, _)| sample).collect();
+        let plan =
+            DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), store.samples(), [], 0);
+        Self {
+            damaged_samples: store.recovery().dropped as u64,
+            store,
+            plan,
+            sizes,
+            changes: 0,
+            shortages: 0,
+            spoilt_blocks: 0,
+        }
+    }
+
+    pub fn note_shortage(&mut self) {
+        self.changes += 1;
+        self.shortages += 1;
+    }
+
+    /// Gives up samples or drafts that may still be wanted. The store may have dropped them already.
+    pub fn lose(&mut self, samples: &[SampleId]) {
+        if samples.is_empty() {
+            return;
+        }
+        self.store.remove_all(samples);
+        for &sample in samples {
+            self.plan.removed(sample);
+        }
+        self.note_shortage();
+    }
+
+    pub fn lose_damaged(&mut self, sample: SampleId) {
+        tracing::warn!(sample, "a sample on this disk is damaged; dropped it");
+        self.damaged_samples += 1;
+        self.lose(&[sample]);
+    }
+
+    /// Frees those of the samples that are still of no use.
+    pub fn free(&mut self, mut spent: Vec<SampleId>) {
+        self.plan.remove_if_spent(&mut spent);
+        self.store.remove_all(&spent);
+        self.changes += u64::from(!spent.is_empty());
+    }
+
+    pub fn is_draft(&self, sample: SampleId) -> bool {
+        self.store.first_gap(sample).is_some()
+    }
+
+    pub fn wants(&self, sample: SampleId) -> bool {
+        self.plan.wants(sample) || self.is_draft(sample)
+    }
+
+    /// How much more the disk would hold after [`Self::place`].
+    pub fn room_wanted_for(&self, block: &DecodedBlock) -> u64 {
+        let labels = block.pieces.iter().map(Piece::label);
+        labels.filter(|label| self.plan.wants(label.sample)).map(|label| label.size).sum()
+    }
+
+    /// Puts what is still wanted of a block into the store's next write, evicting lesser samples if need be.
+    /// Returns the samples whose last stripe this was.
+    pub fn place(&mut self, mut block: DecodedBlock, round: Round) -> Vec<SampleId> {
+        self.spoilt_blocks += u64::from(block.is_spoilt());
+        block.pieces.retain(|piece| self.wants(piece.label().sample) && !self.is_leftover(piece));
+        if !block.is_stripe {
+            // All of it is in memory now, so if room is short its own side information can make way.
+            for piece in &block.pieces {
+                self.plan.stop_awaiting(piece.label().sample);
+            }
+        }
+        let mut completed = Vec::new();
+        for piece in block.pieces {
+            let sample = piece.label().sample;
+            if self.store.size_of(sample).is_some() {
+                continue;
+            }
+            if !self.place_piece(piece, round) {
+                tracing::debug!(sample, "could not decode a sample, or had no room for it");
+                self.lose(&[sample]);
+                self.plan.stop_awaiting(sample);
+            } else if block.is_stripe && !self.is_draft(sample) {
+                self.plan.stop_awaiting(sample);
+                completed.push(sample);
+            }
+        }
+        self.changes += 1;
+        completed
+    }
+
+    /// Whether the piece is from a coded stream that was abandoned. Its sample will still come plain.
+    fn is_leftover(&self, piece: &Piece) -> bool {
+        matches!(piece, Piece::Undecodable(label) if self.plan.segment_of(label.sample).is_none())
+    }
+
+    fn place_piece(&mut self, piece: Piece, round: Round) -> bool {
+        match piece {
+            Piece::Whole(verified) => {
+                let sample = verified.label().sample;
+                if self.is_draft(sample) {
+                    self.lose(&[sample]);
+                }
+                self.take_room_for(verified.label())
+                    && self.store.put(verified, self.plan.join_cohort(sample), round).is_ok()
+            }
+            Piece::Stripe { label, offset, bytes } => {
+                if !self.is_draft(label.sample) {
+                    if !self.take_room_for(&label) || self.store.begin_draft(&label).is_err() {
+                        return false;
+                    }
+                    self.plan.join_cohort(label.sample);
+                }
+                self.store.put_part(&label, offset, bytes).is_ok()
+            }
+            Piece::Undecodable(_) | Piece::WrongHash(_) => false,
+        }
+    }
+
+    /// Counts the sample as held, unless it is not worth what would have to go.
+    fn take_room_for(&mut self, label: &Label) -> bool {
+        if !self.plan.has_room(label.size) {
+            let spent = self.plan.take_newly_spent();
+            self.free(spent);
+        }
+        let Some(victims) = self.plan.make_room(label.sample, label.size) else { return false };
+        self.lose(&victims);
+        self.plan.stored(label.sample, label.size);
+        true
+    }
+}

@@ -1,0 +1,386 @@
+//! The samples that a worker holds, and the way of each from a block to a durable copy:
+//!
+//! ```text
+//! accept ─> backlog ─> decode task ─> place ─> write task ─> sync task ─> durable
+//!                      (several)      (loop)   (one)         (one)
+//! ```
+//!
+//! Nothing here touches the disk. [`SampleCache::poll`] hands out tasks, and [`SampleCache::finish`] takes
+//! their outcomes. A task that fails costs the samples that it carried, which are then fetched again.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `contents` | what is held, and what makes way for what |
+//! | `pipeline` | which task to start next, and what its outcome means |
+//! | `backlog` | the blocks in memory |
+//! | `syncs` | when to sync, and what may be freed then |
+//! | `checks` | what to read back |
+//! | `reservation` | how long the data file is |
+//! | `allowance` | how long the index may be |
+
+mod allowance;
+mod backlog;
+mod checks;
+mod contents;
+mod pipeline;
+mod reservation;
+mod syncs;
+#[cfg(test)]
+pub(super) mod tests;
+
+use std::time::Duration;
+
+use reshuffle_node::{Memory, Time, machine::ms};
+use reshuffle_plan::{Budget, Discard, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, SizeProfile};
+use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
+use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+
+use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
+use super::tasks::{ArrivedBlock, BlockBytes};
+
+/// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
+const COMPLAIN_FOR: Duration = ms(3000);
+
+pub struct SampleCache {
+    contents: Contents,
+    backlog: Backlog,
+    syncs: Syncs,
+    checks: Checks,
+    reservation: Reservation,
+    /// The last failure of the disk, in words, and when it was.
+    failure: Option<(String, Time)>,
+    /// A while after the disk was last found full with samples missing that trainers want.
+    starved_until: Time,
+    is_being_read: bool,
+}
+
+/// All that a new disk plan is made from, besides what the disk holds.
+pub struct DiskPlanInput<'a> {
+    pub share: Share,
+    pub budget: Budget,
+    /// What trainers may read.
+    pub readable: Readable<'a>,
+    /// The size of their whole slice.
+    pub outgoing_bytes: u64,
+    /// The coming slice is the one that they read, since it was released early.
+    pub is_filling: bool,
+}
+
+pub enum Readable<'a> {
+    /// There has been a release since the last plan, and this is our slice of it.
+    NewSlice(&'a [SampleId]),
+    /// What they have not discarded.
+    AsBefore,
+}
+
+/// Whether the cache may start on more blocks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    Run,
+    /// A new plan is on its way. Finish what has been begun, and leave other blocks for that plan.
+    Drain,
+}
+
+/// A point in the series of blocks that the cache has accepted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark(u64);
+
+impl SampleCache {
+    /// Keeps all that the store holds until [`Self::switch_plan`] says what is needed.
+    pub fn new(store: Store, sizes: SizeProfile, memory: Memory) -> Self {
+        Self {
+            contents: Contents::new(store, sizes),
+            backlog: Backlog::new(memory),
+            syncs: Syncs::default(),
+            checks: Checks::new(),
+            reservation: Reservation::new(),
+            failure: None,
+            starved_until: Time::ZERO,
+            is_being_read: false,
+        }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.contents.store
+    }
+
+    pub fn plan(&self) -> &DiskPlan {
+        &self.contents.plan
+    }
+
+    pub fn sizes(&self) -> &SizeProfile {
+        &self.contents.sizes
+    }
+
+    /// Whether all that has been begun is durable, so that a new plan may free what it likes.
+    pub fn is_drained(&self) -> bool {
+        let store = self.store();
+        let is_busy = self.backlog.is_decoding() || store.is_writing() || store.is_syncing();
+        !is_busy && self.backlog.peek_decoded().is_none() && store.is_all_durable()
+    }
+
+    /// Drops the blocks that are left over once the cache is drained.
+    pub fn drop_undecoded_blocks(&mut self) {
+        self.backlog.clear();
+    }
+
+    /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
+    pub fn switch_plan(&mut self, now: Time, new: DiskPlanInput) {
+        assert!(self.is_drained(), "a plan is changed only between writes");
+        let contents = &mut self.contents;
+        contents.lose(&contents.store.drafts().collect::<Vec<_>>());
+        let missing_bytes = match new.readable {
+            _ if new.is_filling => 0,
+            Readable::NewSlice(slice) => {
+                let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
+                missing.map(|&sample| contents.sizes.estimate(sample)).sum()
+            }
+            Readable::AsBefore => contents.plan.kept_room_bytes(),
+        };
+        let (new_slice, still_pinned, kept_discards) = match new.readable {
+            Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
+            Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
+        };
+        let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
+        contents.plan =
+            DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
+        contents.plan.keep_room_for_trainers(missing_bytes);
+        let to_remove = [contents.plan.take_spent(), contents.plan.shed_excess()].concat();
+        contents.store.remove_all(&to_remove);
+        // What trainers wait for stays pinned even where it is not held.
+        for sample in still_pinned {
+            contents.plan.pin(sample);
+        }
+        for sample in kept_discards {
+            contents.plan.discard(sample, Discard::First);
+        }
+        if new.is_filling {
+            contents.plan.pin_slice_as_it_comes();
+        }
+        assert_eq!(
+            contents.plan.used_bytes(),
+            contents.store.used_bytes(),
+            "the plan and the store disagree"
+        );
+        contents.note_shortage();
+        tracing::debug!(
+            freed = to_remove.len(),
+            budget_bytes = contents.plan.budget_bytes(),
+            "a new disk plan"
+        );
+        self.reservation.begin_plan(contents);
+        self.checks.schedule(now, contents);
+    }
+
+    /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
+    pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
+        let (header, payload_start) = Header::parse(&block)?;
+        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(block), payload_start })
+    }
+
+    pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
+        self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn backlog_is_full(&self) -> bool {
+        self.backlog.is_full()
+    }
+
+    /// Memory for the next blocks, which earlier ones have left behind.
+    pub fn buffers(&self) -> &Pool {
+        self.backlog.buffers()
+    }
+
+    /// Behind all blocks so far.
+    pub fn mark(&self) -> Mark {
+        Mark(self.backlog.accepted)
+    }
+
+    /// Whether all that the blocks before the mark yield has been written, or given up.
+    pub fn has_written(&self, mark: Mark) -> bool {
+        self.syncs.written_blocks() >= mark.0
+    }
+
+    /// As [`Self::has_written`], and durable too.
+    pub fn has_synced(&self, mark: Mark) -> bool {
+        self.syncs.durable_blocks >= mark.0
+    }
+
+    pub fn sync_soon(&mut self) {
+        self.syncs.sync_soon();
+    }
+
+    /// Nothing more will come from the stream, so what the slice lacks must be fetched.
+    pub fn end_stream(&mut self) {
+        self.contents.plan.end_stream();
+        self.contents.note_shortage();
+    }
+
+    /// See [`DiskPlan::await_from_peer`].
+    pub fn await_from_peer(&mut self, sample: SampleId) {
+        self.contents.plan.await_from_peer(sample);
+    }
+
+    /// Neither a peer nor the stream will bring this sample, so if it is still missing it must be fetched.
+    pub fn stop_awaiting(&mut self, sample: SampleId) {
+        if self.plan().awaits(sample) {
+            self.contents.plan.stop_awaiting(sample);
+            self.contents.note_shortage();
+        }
+    }
+
+    /// See [`DiskPlan::hand_over`].
+    pub fn hand_over(&mut self, sample: SampleId) {
+        self.contents.plan.hand_over(sample);
+    }
+
+    /// See [`DiskPlan::stop_owing`].
+    pub fn stop_owing(&mut self) {
+        self.contents.plan.stop_owing();
+    }
+
+    /// Trainers want to read this sample, so it is kept, or fetched if need be. The validation part always is.
+    pub fn pin(&mut self, sample: SampleId) {
+        let is_for_training = sample < self.sizes().samples();
+        if is_for_training && !self.plan().is_pinned(sample) && !self.plan().is_on_its_way(sample) {
+            self.contents.plan.pin(sample);
+            self.contents.note_shortage();
+        }
+    }
+
+    /// Trainers do not expect to read this sample again, so in time its room goes to the next epoch.
+    pub fn discard(&mut self, sample: SampleId, discard: Discard) {
+        self.contents.plan.discard(sample, discard);
+        self.contents.changes += 1;
+    }
+
+    /// Trainers will read no more of their slice.
+    pub fn unpin_all(&mut self) {
+        self.contents.plan.unpin_all();
+        self.reservation.trainers_have_left();
+        self.contents.changes += 1;
+    }
+
+    /// The first segment that there is no room for, once the discards that the stream cannot do without are gone.
+    pub fn move_segment_limit(&mut self, pace: Pace) -> u32 {
+        self.contents.plan.unpin_discards_if_late(pace);
+        self.plan().segment_limit(pace)
+    }
+
+    /// Hashes that are older than this no longer vouch for a sample. That takes effect with the next plan, or with
+    /// [`Self::read_slice_back`].
+    pub fn distrust_hashes(&mut self, now: Time, older_than: Duration) {
+        self.checks.distrust(now, older_than);
+    }
+
+    /// The worker is not ready until every sample of the coming slice has a hash that still counts.
+    pub fn read_slice_back(&mut self) {
+        self.checks.schedule_slice(&self.contents);
+    }
+
+    /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
+    pub fn check_urgently(&mut self, sample: SampleId) {
+        self.checks.check_urgently(sample);
+    }
+
+    pub fn is_in_doubt(&self, sample: SampleId) -> bool {
+        self.checks.is_in_doubt(sample)
+    }
+
+    /// Whether samples are being moved, so that their places should not be handed out yet.
+    pub fn is_moving(&self) -> bool {
+        self.reservation.is_shrinking()
+    }
+
+    /// Whether samples are being read for other workers, so that none may be moved.
+    pub fn set_is_being_read(&mut self, is_being_read: bool) {
+        self.is_being_read = is_being_read;
+    }
+
+    /// The names that were read. Drops the samples whose records have gone bad.
+    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Name)> {
+        let mut names = Vec::new();
+        for (sample, verdict) in self.contents.store.finish_list(listed) {
+            match verdict {
+                Verdict::Intact(name) => names.push((sample, name)),
+                Verdict::Damaged => self.contents.lose_damaged(sample),
+                Verdict::Unreadable(_) => self.checks.check_urgently(sample),
+                Verdict::Outdated => {}
+            }
+        }
+        names
+    }
+
+    /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
+    pub fn is_ready(&self) -> bool {
+        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents)
+    }
+
+    fn has_the_slice(&self) -> bool {
+        let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
+        is_complete && self.store().is_all_durable() && self.checks.allow_release()
+    }
+
+    /// What to tell the master. Only side information that is verified and durable counts as held.
+    pub fn needs(&self) -> Needs {
+        let store = self.store();
+        self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
+    }
+
+    /// The first segment whose side information is on the disk, but has yet to be verified.
+    pub fn verified_until(&self) -> u32 {
+        let store = self.store();
+        let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
+        let first = self.plan().side_information().find(|&(_, sample)| is_unverified(sample));
+        first.map_or(SEGMENTS, |(segment, _)| segment)
+    }
+
+    /// Rises whenever [`DiskPlan::segment_limit`] may have moved.
+    pub fn changes(&self) -> u64 {
+        self.contents.changes
+    }
+
+    /// Rises whenever [`DiskPlan::to_fetch`] may have grown.
+    pub fn shortages(&self) -> u64 {
+        self.contents.shortages
+    }
+
+    /// How long to leave between passes over all samples, so that they take a small share of the loop's time.
+    pub fn pause_between_passes(&self) -> Duration {
+        ms(10) + Duration::from_micros(self.plan().tracked_samples() as u64)
+    }
+
+    /// How long the data file could be, if nothing else took room from its file system.
+    pub fn disk_capacity_bytes(&self) -> Option<u64> {
+        self.reservation.disk_capacity_bytes
+    }
+
+    pub fn damaged_samples(&self) -> u64 {
+        self.contents.damaged_samples
+    }
+
+    /// How many blocks have been changed on their way here.
+    pub fn spoilt_blocks(&self) -> u64 {
+        self.contents.spoilt_blocks
+    }
+
+    /// For one that was found out before it came to the cache.
+    pub fn count_spoilt_block(&mut self) {
+        self.contents.spoilt_blocks += 1;
+    }
+
+    /// What is wrong with the disk, and the remedy.
+    pub fn problem(&self, now: Time) -> Option<String> {
+        self.failure.as_ref().filter(|(_, at)| now < *at + COMPLAIN_FOR).map(|(line, _)| line.clone())
+    }
+
+    /// Whether trainers wait for samples that the file system has no room for.
+    pub fn is_starved(&self, now: Time) -> bool {
+        now < self.starved_until
+    }
+
+    /// Whether a full file system costs the coming slice too, and not just side information.
+    pub fn set_yields_room(&mut self, yields_room: bool) {
+        self.reservation.yields_room = yields_room;
+    }
+}

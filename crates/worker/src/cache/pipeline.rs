@@ -1,0 +1,167 @@
+//! Starts the cache's tasks, in the order that keeps them out of each other's way, and takes their outcomes.
+
+use reshuffle_node::Time;
+
+use super::{COMPLAIN_FOR, Mode, SampleCache, reservation::is_out_of_room};
+use crate::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
+
+/// The most that one write takes out of the backlog.
+const WRITE_BYTES: u64 = 8 << 20;
+
+impl SampleCache {
+    /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
+    pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
+        self.checks.keep_time(now);
+        if !self.store().is_writing() {
+            self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
+            match self.next_change_of_the_files(now, mode) {
+                Some(task) => pool.submit(task),
+                None => self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents),
+            }
+        }
+        if mode == Mode::Drain {
+            self.syncs.sync_soon();
+        }
+        if let Some(task) = self.syncs.begin_if_due(now, &mut self.contents) {
+            pool.submit(Task::Sync(task));
+        }
+        // A decode would lose its side information to a move.
+        while mode == Mode::Run
+            && !self.reservation.is_shrinking()
+            && let Some(task) = self.backlog.begin_decode(now, &self.contents)
+        {
+            pool.submit(Task::Decode(task));
+        }
+        if !self.checks.are_paused(now) {
+            if let Some(task) = self.checks.begin_urgent(&self.contents) {
+                pool.submit(Task::Check(Priority::Urgent, task));
+            }
+            if let Some(task) = self.checks.begin_background(now, &self.contents) {
+                pool.submit(Task::Check(Priority::Background, task));
+            }
+        }
+        [self.reservation.room_check_at(), self.backlog.decode_at]
+            .into_iter()
+            .flatten()
+            .filter(|&at| at > now)
+            .min()
+    }
+
+    /// Takes the outcome of a task that [`Self::poll`] began.
+    pub fn finish(&mut self, now: Time, done: CacheDone) {
+        let contents = &mut self.contents;
+        let outcome = match done {
+            CacheDone::Decode(decoded) => {
+                for block in &decoded.blocks {
+                    for &suspect in &block.suspects {
+                        self.checks.check_urgently(suspect);
+                    }
+                    for label in block.pieces.iter().map(Piece::label) {
+                        contents.plan.learn_size(label.sample, label.size);
+                    }
+                }
+                self.backlog.finish_decode(decoded);
+                Ok(())
+            }
+            CacheDone::Write(written) => contents.store.finish_write(written).map_err(|error| {
+                contents.lose(&error.lost);
+                self.reservation.note_failure(&error.source);
+                error.source
+            }),
+            CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| {
+                self.reservation.note_failure(&error.source);
+                error.source
+            }),
+            CacheDone::Grow(grown) => self.reservation.finish_room_check(now, grown, contents),
+            CacheDone::Shrink(shrunk) => {
+                self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)
+            }
+            CacheDone::Check(priority, checked) => {
+                if let Some(error) = self.checks.finish(now, priority, checked, contents) {
+                    self.complain(now, format!("cannot read its disk: {error}; check the disk"));
+                }
+                Ok(())
+            }
+        };
+        if let Err(error) = outcome {
+            if is_out_of_room(&error) && self.plan().lacks_pinned() {
+                self.starved_until = now + COMPLAIN_FOR;
+            }
+            let remedy = if is_out_of_room(&error) { "make room on it" } else { "check the disk" };
+            self.complain(now, format!("cannot write to its disk: {error}; {remedy}"));
+        }
+    }
+
+    /// A shrink comes first, then a room check, then the blocks that are decoded.
+    fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
+        if mode == Mode::Run
+            && self.reservation.awaits_repack(&self.contents)
+            && self.has_the_slice()
+            && let Some(task) = self.reservation.repack_if_due(&mut self.contents)
+        {
+            return Some(Task::Grow(task));
+        }
+        if mode == Mode::Run && self.reservation.is_shrinking() {
+            if self.store().is_syncing() || self.backlog.is_decoding() || self.is_being_read {
+                return None;
+            }
+            if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
+                return Some(Task::Shrink(task));
+            }
+        }
+        let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
+        if !room_check_is_due(self) {
+            self.place_decoded_blocks(now, mode);
+            if let Some(task) = self.contents.store.begin_write() {
+                return Some(Task::Write(task));
+            }
+        }
+        room_check_is_due(self).then(|| Task::Grow(self.reservation.begin_room_check(&mut self.contents)))
+    }
+
+    /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
+    fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
+        let mut bytes = 0;
+        while bytes < WRITE_BYTES
+            && let Some(block) = self.backlog.peek_decoded()
+        {
+            let contents = &mut self.contents;
+            let segment =
+                block.pieces.iter().find_map(|piece| contents.plan.segment_of(piece.label().sample));
+            if segment.is_some_and(|it| contents.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room()
+            {
+                self.syncs.sync_soon();
+            }
+            if self.reservation.make_way_for_index(contents) {
+                return;
+            }
+            let wanted_bytes = contents.room_wanted_for(block);
+            if wanted_bytes > 0 && !contents.plan.has_room(wanted_bytes) {
+                if self.reservation.grow_soon(contents) {
+                    return;
+                }
+                if self.syncs.holds_back_room() {
+                    self.syncs.sync_soon();
+                    // Waiting is free only for as long as it does not hold up the stream, or the next plan.
+                    if mode == Mode::Run && !self.backlog.is_half_full() {
+                        return;
+                    }
+                    self.syncs.free_early(contents);
+                }
+            }
+            let block = self.backlog.take_decoded().expect("it was just seen");
+            bytes += block.memory_bytes;
+            self.checks.note_arrival(now, wanted_bytes);
+            for completed in contents.place(block, self.checks.round) {
+                self.checks.check_arrival(completed);
+            }
+        }
+    }
+
+    fn complain(&mut self, now: Time, line: String) {
+        if self.problem(now).is_none() {
+            tracing::warn!("this worker {line}");
+        }
+        self.failure = Some((line, now));
+    }
+}

@@ -1,0 +1,300 @@
+//! The length of the data file, which is the one limit on what a worker holds.
+//!
+//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. On a file system
+//! that is nearly full, two more rules let workers share it:
+//!
+//! - Its last megabyte may be taken for a slice, but not for side information.
+//! - A worker that finds that megabyte gone shrinks its file by a step, as far down as its slice needs, since
+//!   a neighbour may be short of room for its own. It grows again only with the next plan.
+//!
+//! The coming slice is given back only while the master says that some worker's trainers wait for room. They
+//! must finish their epoch before the next can begin, so keeping it could stall the job for good.
+//!
+//! Side information also gives way to an index that outgrows its [allowance](super::allowance), and leaves headroom
+//! in a file whose samples are much cut up.
+
+use std::{io, time::Duration};
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_store::{
+    DiskError, IndexGrowth, Repack,
+    tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
+};
+
+use super::{
+    allowance::{Growth, headroom_bytes, index_excess_bytes, length_to_repack_in, needs_repack},
+    contents::Contents,
+};
+
+const CHECK_ROOM_EVERY: Duration = ms(250);
+/// With less free, the file system counts as full. It holds a master's longest record.
+const LAST_ROOM_BYTES: u64 = 1 << 20;
+/// What is given back at one room check, as a share of the data file.
+const STEP_DIVISOR: u64 = 16;
+
+pub struct Reservation {
+    phase: Phase,
+    /// How long side information may make the data file. Set by giving back, and lifted by the next plan.
+    ceiling_bytes: Option<u64>,
+    /// The part of the budget that is left to the index.
+    for_index_bytes: u64,
+    /// The part of the file that side information leaves free. It is set once a plan.
+    headroom_bytes: u64,
+    /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
+    asked_for: (u64, u64),
+    /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
+    was_refused: bool,
+    /// Refused for the rest of a shrink, once a step has found the disk full.
+    index_growth: IndexGrowth,
+    /// What growing leaves free. It doubles after the first giving back, so that nothing is given back twice.
+    margin_bytes: u64,
+    /// The file's length plus the file system's free room, at the last room check.
+    pub disk_capacity_bytes: Option<u64>,
+    repacking: Repacking,
+    /// As the master's goal says.
+    pub yields_room: bool,
+}
+
+/// A repack moves every sample. So it comes after trainers have left their slice, and before they get the next.
+enum Repacking {
+    NotNow,
+    OnceComplete,
+    /// As the first steps of [`Phase::Shrinking`].
+    UnderWay(Repack),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// There is no plan yet, so nobody knows what may go.
+    Unplanned,
+    /// Until the file is as short as it should be. Nothing else is written meanwhile.
+    Shrinking,
+    /// A *room check* finds out how much room the file system has, and grows the file if it should be longer.
+    Resting { room_check_at: Time },
+}
+
+impl Reservation {
+    pub fn new() -> Self {
+        Self {
+            phase: Phase::Unplanned,
+            ceiling_bytes: None,
+            for_index_bytes: 0,
+            headroom_bytes: 0,
+            asked_for: (0, 0),
+            was_refused: false,
+            index_growth: IndexGrowth::Allowed,
+            margin_bytes: LAST_ROOM_BYTES,
+            disk_capacity_bytes: None,
+            repacking: Repacking::NotNow,
+            yields_room: false,
+        }
+    }
+
+    pub fn begin_plan(&mut self, contents: &mut Contents) {
+        (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
+        self.headroom_bytes = headroom_bytes(&contents.store);
+        self.repacking = Repacking::NotNow;
+        self.tell_plan(contents);
+    }
+
+    pub fn trainers_have_left(&mut self) {
+        if matches!(self.repacking, Repacking::NotNow) {
+            self.repacking = Repacking::OnceComplete;
+        }
+    }
+
+    pub fn awaits_repack(&self, contents: &Contents) -> bool {
+        match self.repacking {
+            Repacking::NotNow => false,
+            Repacking::OnceComplete => contents.plan.pinned_bytes() == 0 && needs_repack(contents),
+            Repacking::UnderWay(_) => true,
+        }
+    }
+
+    /// The coming slice is complete. Trainers may read the validation part at any time, so that stays.
+    /// The repack begins once the task has ended.
+    pub fn repack_if_due(&mut self, contents: &mut Contents) -> Option<GrowTask> {
+        if !matches!(self.repacking, Repacking::OnceComplete) || !self.awaits_repack(contents) {
+            return None;
+        }
+        tracing::info!("putting samples that are in many pieces together again");
+        let repack = contents.store.begin_repack(|sample| sample < contents.sizes.samples());
+        self.repacking = Repacking::UnderWay(repack);
+        Some(contents.store.begin_grow(0, length_to_repack_in(contents), self.margin_bytes))
+    }
+
+    pub fn is_shrinking(&self) -> bool {
+        self.phase == Phase::Shrinking
+    }
+
+    pub fn room_check_at(&self) -> Option<Time> {
+        if let Phase::Resting { room_check_at } = self.phase { Some(room_check_at) } else { None }
+    }
+
+    /// Brings the next room check forward if the file should be longer than was last asked for. Returns whether it did.
+    pub fn grow_soon(&mut self, contents: &Contents) -> bool {
+        let (needed, wanted) = self.lengths(contents);
+        let is_news = needed > self.asked_for.0 || wanted > self.asked_for.1;
+        let would_help = is_news && wanted > contents.plan.limit() && self.room_check_at().is_some();
+        if would_help {
+            self.phase = Phase::Resting { room_check_at: Time::ZERO };
+        }
+        would_help
+    }
+
+    /// Brings the next room check forward if the index is about to outgrow what is left to it. Returns whether it did.
+    pub fn make_way_for_index(&mut self, contents: &Contents) -> bool {
+        let is_due = self.room_check_at().is_some()
+            && index_excess_bytes(contents, Growth::Imminent) > self.for_index_bytes;
+        if is_due {
+            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+            self.phase = Phase::Resting { room_check_at: Time::ZERO };
+        }
+        is_due
+    }
+
+    pub fn note_failure(&mut self, error: &io::Error) {
+        self.was_refused |= is_out_of_room(error);
+    }
+
+    pub fn begin_room_check(&mut self, contents: &mut Contents) -> GrowTask {
+        self.asked_for = self.lengths(contents);
+        contents.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
+    }
+
+    /// Fails if the file cannot hold the slices, or the disk is broken.
+    pub fn finish_room_check(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
+        contents.store.finish_grow(&grown);
+        let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
+        self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
+        let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
+        if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
+            if self.ceiling_bytes.is_none() {
+                tracing::warn!("the file system is nearly full; giving back side information");
+            }
+            self.margin_bytes = 2 * LAST_ROOM_BYTES;
+            let step = LAST_ROOM_BYTES.max(capacity / STEP_DIVISOR);
+            self.ceiling_bytes =
+                Some(self.ceiling_bytes.unwrap_or(capacity).min(capacity).saturating_sub(step));
+        }
+        self.tell_plan(contents);
+        if contents.plan.used_bytes() > contents.plan.limit() {
+            let plan = &mut contents.plan;
+            let shed = if self.yields_room { plan.shed_excess() } else { plan.shed_side_information() };
+            contents.lose(&shed);
+        }
+        let is_too_long = capacity > self.length_to_shrink_to(contents);
+        if capacity < contents.store.used_bytes() + contents.store.least_room_to_repack() {
+            self.end_repack();
+        }
+        self.phase = if is_too_long || matches!(self.repacking, Repacking::UnderWay(_)) {
+            Phase::Shrinking
+        } else {
+            Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY }
+        };
+        grown.refusal.filter(|error| capacity < needed || !is_out_of_room(error)).map_or(Ok(()), Err)
+    }
+
+    /// Absent once the file is short enough, which ends the phase.
+    pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
+        if let Repacking::UnderWay(repack) = &mut self.repacking
+            && contents.plan.pinned_bytes() == 0
+            && let Some(step) = contents.store.next_repack_step(repack)
+        {
+            return Some(step);
+        }
+        self.end_repack();
+        let length = self.length_to_shrink_to(contents);
+        if contents.store.drafts().next().is_some() {
+            let mut drafts = contents.store.samples_beyond(length);
+            drafts.retain(|&sample| contents.is_draft(sample));
+            contents.lose(&drafts);
+        }
+        let step = contents.store.begin_shrink(length, self.index_growth);
+        if step.is_none() {
+            let is_stuck = contents.store.capacity_bytes() > length;
+            if is_stuck {
+                // No hole in the index fits their records. Fetched again, these samples fill the holes below.
+                let mut in_the_way = contents.store.samples_beyond(length);
+                in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
+                contents.lose(&in_the_way);
+            }
+            self.phase =
+                Phase::Resting { room_check_at: if is_stuck { now + CHECK_ROOM_EVERY } else { now } };
+            self.index_growth = IndexGrowth::Allowed;
+            // Only now is the index as short as it will get.
+            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+            self.tell_plan(contents);
+        }
+        step
+    }
+
+    pub fn finish_shrink_step(
+        &mut self,
+        now: Time,
+        shrunk: Shrunk,
+        contents: &mut Contents,
+    ) -> Result<(), DiskError> {
+        let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
+            contents.lose(&error.lost);
+            self.end_repack();
+            if is_out_of_room(&error.source) && self.index_growth == IndexGrowth::Allowed {
+                self.index_growth = IndexGrowth::Refused;
+            } else {
+                self.phase = Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY };
+            }
+        });
+        self.tell_plan(contents);
+        for sample in outcome? {
+            contents.lose_damaged(sample);
+        }
+        Ok(())
+    }
+
+    fn end_repack(&mut self) {
+        if matches!(self.repacking, Repacking::UnderWay(_)) {
+            self.repacking = Repacking::NotNow;
+        }
+    }
+
+    /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
+    fn lengths(&self, contents: &Contents) -> (u64, u64) {
+        let most = contents.plan.budget_bytes().min(contents.sizes.all_bytes());
+        let needed = self.needed_bytes(contents).min(most);
+        (needed, self.side_information_limit(contents).clamp(needed, most))
+    }
+
+    /// How long side information may make the data file, if that is less than the budget.
+    fn side_information_limit(&self, contents: &Contents) -> u64 {
+        let beside_index = match self.for_index_bytes {
+            0 => u64::MAX,
+            bytes => contents.plan.budget_bytes().saturating_sub(bytes),
+        };
+        beside_index.min(self.ceiling_bytes.unwrap_or(u64::MAX))
+    }
+
+    fn needed_bytes(&self, contents: &Contents) -> u64 {
+        if self.yields_room { contents.plan.pinned_bytes() } else { contents.plan.slice_bytes() }
+    }
+
+    fn length_to_shrink_to(&self, contents: &Contents) -> u64 {
+        self.lengths(contents).1.max(contents.store.used_bytes())
+    }
+
+    fn tell_plan(&self, contents: &mut Contents) {
+        let file_bytes = contents.store.capacity_bytes();
+        let usable_bytes =
+            file_bytes.min(self.side_information_limit(contents)).saturating_sub(self.headroom_bytes);
+        let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
+        // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
+        let capacity = if capacity < contents.sizes.all_bytes() { capacity } else { u64::MAX };
+        let limit = contents.plan.limit();
+        contents.plan.set_capacity(capacity);
+        contents.changes += u64::from(contents.plan.limit() != limit);
+    }
+}
+
+pub fn is_out_of_room(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}

@@ -1,0 +1,86 @@
+//! When to sync, and what waits for a sync. Side information is *spent* after its last use. It is kept until what
+//! it yielded is durable, so that after a crash the same blocks could be decoded again; unless its room is needed
+//! sooner, in which case a crash costs the plain sends of what it yielded.
+
+use std::{mem, time::Duration};
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::SampleId;
+use reshuffle_store::{
+    DiskError,
+    tasks::{SyncTask, Synced},
+};
+
+use super::contents::Contents;
+
+/// Bounds what a crash costs. A sync cuts short every run that is being written, so they are kept few.
+const SYNC_WITHIN: Duration = ms(8000);
+
+#[derive(Default)]
+pub struct Syncs {
+    due_at: Option<Time>,
+    /// What the next sync will cover, and what the running one does.
+    written: Covered,
+    syncing: Covered,
+    /// So many blocks have had all the effect that they will have, and it is durable.
+    pub durable_blocks: u64,
+}
+
+#[derive(Default)]
+struct Covered {
+    blocks: u64,
+    spent: Vec<SampleId>,
+}
+
+impl Syncs {
+    pub fn written_blocks(&self) -> u64 {
+        self.written.blocks
+    }
+
+    /// Whether a sync would free any room.
+    pub fn holds_back_room(&self) -> bool {
+        !self.written.spent.is_empty() || !self.syncing.spent.is_empty()
+    }
+
+    /// Frees the spent samples without waiting. A crash before the next sync costs the plain sends of what they yielded.
+    pub fn free_early(&mut self, contents: &mut Contents) {
+        contents.free(mem::take(&mut self.syncing.spent));
+        contents.free(mem::take(&mut self.written.spent));
+    }
+
+    /// Has no effect if all that is written is durable.
+    pub fn sync_soon(&mut self) {
+        self.due_at = Some(Time::ZERO);
+    }
+
+    /// Call it whenever no write is under way: all that has been placed, out of so many blocks, is written.
+    pub fn note_all_written(&mut self, now: Time, blocks: u64, contents: &mut Contents) {
+        self.written.blocks = blocks;
+        self.written.spent.extend(contents.plan.take_newly_spent());
+        if !contents.store.has_unsynced() {
+            (self.due_at, self.durable_blocks) = (None, blocks);
+            contents.free(mem::take(&mut self.written.spent));
+        } else if contents.plan.is_complete() {
+            self.sync_soon();
+        } else {
+            self.due_at.get_or_insert(now + SYNC_WITHIN);
+        }
+    }
+
+    pub fn begin_if_due(&mut self, now: Time, contents: &mut Contents) -> Option<SyncTask> {
+        if contents.store.is_syncing() || !contents.store.has_unsynced() {
+            return None;
+        }
+        self.due_at.take_if(|at| now >= *at)?;
+        self.syncing = Covered { blocks: self.written.blocks, spent: mem::take(&mut self.written.spent) };
+        tracing::debug!(to_free = self.syncing.spent.len(), "syncing");
+        Some(contents.store.begin_sync())
+    }
+
+    pub fn finish(&mut self, synced: Synced, contents: &mut Contents) -> Result<(), DiskError> {
+        let outcome = contents.store.finish_sync(synced).inspect_err(|error| contents.lose(&error.lost));
+        self.durable_blocks = self.durable_blocks.max(self.syncing.blocks);
+        contents.free(mem::take(&mut self.syncing.spent));
+        outcome
+    }
+}

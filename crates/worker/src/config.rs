@@ -1,0 +1,40 @@
+//! What a worker is given when it starts.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use reshuffle_node::{Identity, Memory};
+use reshuffle_plan::DiskLimit;
+use reshuffle_wire::{
+    control::LaunchId,
+    local::{Lease, LocalRank},
+};
+
+pub struct WorkerConfig {
+    pub identity: Identity,
+    pub masters: Vec<String>,
+    /// The launch that it was started for, if any. Masters of other launches will not have it.
+    pub launch: Option<LaunchId>,
+    pub disk: DiskLimit,
+    pub memory: Memory,
+    /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
+    pub fresh_store_identity: u64,
+    /// A sample that was last hashed longer than this before trainers ask for its epoch is read back first.
+    pub trust_hashes_for: Duration,
+    pub trainer_files: TrainerFiles,
+    /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.
+    pub age_of: fn(Duration) -> Duration,
+}
+
+/// Where trainers find samples, and the lease that says whether they may still read them.
+pub struct TrainerFiles {
+    pub data: PathBuf,
+    pub lease: PathBuf,
+    pub write_lease: WriteLease,
+    pub has_had_a_slice: HasHadASlice,
+}
+
+/// Whether a process lives that was handed a slice as this rank, even a paused one. It may err either way.
+pub type HasHadASlice = Arc<dyn Fn(LocalRank) -> bool + Send + Sync>;
+
+/// Writes the lease file, or leaves it with no lease. It may block. Returns false if an earlier lease may be left.
+pub type WriteLease = Arc<dyn Fn(Lease) -> bool + Send + Sync>;

@@ -1,0 +1,518 @@
+//! What the master's orders mean for this worker: which slice trainers may read, and which comes next.
+//!
+//! An order takes effect in two steps. What it says is known at once, so the worker can report it and refuse
+//! trainers that read an older slice. What follows from it for the disk takes a plan, which goes through [`Phase`].
+//!
+//! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
+//! them: they keep the one [`InHand`] until all have asked for another. After a restart they say which that is.
+
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+
+use reshuffle_node::{Memory, Time};
+use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
+use reshuffle_wire::{
+    control::{Directive, EarlyStart, Goal, GoalId, JobState, Release, Seal, Term},
+    local::{Lease, NO_LEASE, RestHeader},
+    peer::ExchangeId,
+};
+use twox_hash::XxHash3_64;
+
+use super::{
+    cache::{DiskPlanInput, Mode, Readable, SampleCache},
+    tasks::{
+        DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
+        ValidationPart,
+    },
+};
+
+pub struct EpochState {
+    name: String,
+    disk: DiskLimit,
+    memory: Memory,
+    pub job: JobState,
+    /// A master's seal on that roster and release.
+    pub seal: Option<(Term, Seal)>,
+    /// No trainer gets a slice while the release waits to be saved.
+    pub awaits_save: bool,
+    /// The release before the last, if this process has seen it.
+    earlier_release: Option<Release>,
+    in_hand: InHand,
+    /// Absent while a new master has yet to set one.
+    pub goal: Option<Goal>,
+    /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
+    is_directed: bool,
+    /// That master may be as far out of date, so no trainer is handed a slice, or told anything, at its word yet.
+    pub may_be_misled: bool,
+    /// What the cache is, or is about to be, planned for.
+    target: Option<Target>,
+    phase: Phase,
+    /// Since the plan that the cache follows.
+    has_new_release: bool,
+    planner: Planner,
+    slice: Slice,
+    /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
+    shortfall: Option<String>,
+    /// The samples of the coming slice that were not ours before.
+    newcomers: Vec<SampleId>,
+    /// The serial of the last release that was planned for while it was not filling, and the size of our slice of it.
+    outgoing: (u64, u64),
+    /// Of the plan that the cache follows.
+    exchange: Option<Arc<ExchangePlan>>,
+    validation: Vec<ValidationPart>,
+}
+
+enum Phase {
+    /// The target has changed.
+    Due,
+    /// A task is working the plan out.
+    Planning { is_outdated: bool },
+    /// The plan waits for the cache to finish what it began under the last one.
+    Draining(Box<EpochPlan>),
+    /// The cache follows the plan.
+    InEffect,
+}
+
+/// The release whose slice local trainers have. It is the last, or an earlier one of the same history.
+enum InHand {
+    /// They have none, or all have asked for another.
+    Nothing,
+    /// None has been heard from since this process began. They have left the slices of all releases before this.
+    Unknown {
+        oldest_serial: u64,
+    },
+    Reading(Release),
+}
+
+/// This worker's slice of the release that trainers may read.
+enum Slice {
+    /// There is no release, or it was made without this worker.
+    None,
+    /// The release is new, and the cache does not follow a plan for it yet.
+    Unplanned(Option<Lease>),
+    Known {
+        lease: Lease,
+        plan: SlicePlan,
+    },
+}
+
+impl EpochState {
+    pub fn new(name: String, disk: DiskLimit, memory: Memory, job: JobState) -> Self {
+        Self {
+            name,
+            disk,
+            memory,
+            in_hand: InHand::Unknown { oldest_serial: 0 },
+            job,
+            seal: None,
+            awaits_save: true,
+            earlier_release: None,
+            goal: None,
+            is_directed: false,
+            may_be_misled: false,
+            target: None,
+            phase: Phase::InEffect,
+            has_new_release: false,
+            planner: Planner::default(),
+            slice: Slice::None,
+            shortfall: None,
+            newcomers: Vec::new(),
+            outgoing: (0, 0),
+            exchange: None,
+            validation: Vec::new(),
+        }
+    }
+
+    /// Trainers have left the slices of all earlier releases, for good.
+    pub fn oldest_serial(&self) -> u64 {
+        match &self.in_hand {
+            InHand::Unknown { oldest_serial } => *oldest_serial,
+            InHand::Nothing => self.job.serial(),
+            InHand::Reading(release) => release.serial,
+        }
+    }
+
+    pub fn knows_its_readers(&self) -> bool {
+        !matches!(self.in_hand, InHand::Unknown { .. })
+    }
+
+    /// Whether trainers may have an earlier slice than the last release's, and have yet to say so.
+    pub fn is_unsure(&self) -> bool {
+        !self.knows_its_readers() && self.oldest_serial() < self.job.serial() && self.leased().is_some()
+    }
+
+    pub fn rule_out_slices_before(&mut self, serial: u64) {
+        let oldest_serial = serial.min(self.job.serial());
+        if oldest_serial > self.oldest_serial() {
+            self.set_in_hand(InHand::Unknown { oldest_serial });
+        }
+    }
+
+    /// A trainer was handed this by an earlier process, and has asked for no other.
+    pub fn restore_in_hand(&mut self, release: &Release) {
+        let is_overruled = self.job.roster.launch.overrules(release) && release.serial < self.job.serial();
+        if !self.knows_its_readers()
+            && release.serial == self.oldest_serial()
+            && self.may_keep(release)
+            && !is_overruled
+        {
+            self.set_in_hand(InHand::Reading(release.clone()));
+        }
+    }
+
+    /// A release without this worker ends its slice, as does one of another history.
+    fn may_keep(&self, held: &Release) -> bool {
+        let follows = |last: &Release| held.serial < last.serial && last.members.contains(&self.name);
+        self.job.release.as_ref().is_some_and(|last| held == last || follows(last))
+    }
+
+    /// A trainer wants the slice with this lease. If it may have that, it keeps it whatever is released.
+    pub fn note_reader(&mut self, lease: Lease) {
+        if matches!(self.in_hand, InHand::Reading(_)) && self.leased().is_some_and(|it| it.1 == lease) {
+            return;
+        }
+        if let Some(last) = self.job.release.clone().filter(|last| self.is_lease_on(last, lease)) {
+            self.set_in_hand(InHand::Reading(last));
+        }
+    }
+
+    pub fn is_lease_on(&self, release: &Release, lease: Lease) -> bool {
+        self.lease_on(release) == Some(lease)
+    }
+
+    /// All local ranks have asked for another.
+    pub fn let_go_of_the_slice(&mut self) {
+        self.set_in_hand(InHand::Nothing);
+    }
+
+    fn set_in_hand(&mut self, in_hand: InHand) {
+        self.in_hand = in_hand;
+        if self.target.as_ref().is_some_and(|target| target.readable.as_ref() != self.readable()) {
+            self.aim(false);
+        }
+    }
+
+    /// The release that trainers may read.
+    fn readable(&self) -> Option<&Release> {
+        if let InHand::Reading(release) = &self.in_hand { Some(release) } else { self.job.release.as_ref() }
+    }
+
+    /// Whether trainers read another slice than that of the last release.
+    pub fn is_behind(&self) -> bool {
+        let releases = self.readable().zip(self.job.release.as_ref());
+        releases
+            .is_some_and(|(read, last)| (read.portion(), &read.members) != (last.portion(), &last.members))
+    }
+
+    /// Whether the slice that trainers read was released early, and its stream still runs.
+    pub fn is_filling(&self) -> bool {
+        self.job.is_filling && !self.is_behind()
+    }
+
+    pub fn is_directed(&self) -> bool {
+        self.is_directed
+    }
+
+    /// For a file that is longer than `--disk` while no master speaks. A wrong guess at what to keep costs only fetches.
+    pub fn aim_by_the_record(&mut self) {
+        if self.target.is_none() {
+            self.aim(false);
+            self.phase = Phase::Due;
+        }
+    }
+
+    pub fn cache_mode(&self) -> Mode {
+        if matches!(self.phase, Phase::InEffect) { Mode::Run } else { Mode::Drain }
+    }
+
+    /// Whether the cache has caught up with the master's last directive, which may have called for no plan at all.
+    pub fn is_in_effect(&self) -> bool {
+        self.is_directed() && matches!(self.phase, Phase::InEffect)
+    }
+
+    /// Whether a plan is ready, and waits only for the cache.
+    pub fn awaits_drain(&self) -> bool {
+        matches!(self.phase, Phase::Draining(_))
+    }
+
+    /// What the cache is being filled for. It outlasts a master that comes and sets no goal.
+    pub fn coming(&self) -> Option<&Portion> {
+        Some(&self.target.as_ref()?.goal.as_ref()?.0)
+    }
+
+    /// How the coming slice stands to an early start. An early release outlasts a master that has set no goal yet.
+    pub fn early_start(&self) -> Option<EarlyStart> {
+        let early_start = match self.goal {
+            Some(goal) => goal.early_start,
+            None => self.job.is_filling.then_some(EarlyStart::Released),
+        };
+        early_start.map(|early_start| if self.is_behind() { EarlyStart::Asked } else { early_start })
+    }
+
+    pub fn goal_to_report_on(&self) -> Option<GoalId> {
+        self.goal.filter(|_| self.is_member()).map(|goal| goal.id)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.job.roster.members.contains(&self.name)
+    }
+
+    /// The release that trainers may read and the lease on our slice of it, if we have one.
+    pub fn leased(&self) -> Option<(&Release, Lease)> {
+        match self.slice {
+            Slice::Unplanned(Some(lease)) | Slice::Known { lease, .. } => Some((self.readable()?, lease)),
+            Slice::Unplanned(None) | Slice::None => None,
+        }
+    }
+
+    /// That slice in training order, once it has been worked out.
+    pub fn released_samples(&self) -> Option<&Arc<[SampleId]>> {
+        Some(&self.released()?.samples)
+    }
+
+    /// What trainers are told of it, if it is part of the rest of an epoch.
+    pub fn released_rest(&self) -> Option<&RestHeader> {
+        self.released()?.rest.as_ref()
+    }
+
+    fn released(&self) -> Option<&SlicePlan> {
+        if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
+    }
+
+    /// The exchange that the cache is planned for, unless that plan is out of date.
+    pub fn exchange(&self) -> Option<&Arc<ExchangePlan>> {
+        self.exchange.as_ref().filter(|_| self.is_in_effect())
+    }
+
+    /// Names that exchange until the cache turns to another plan.
+    pub fn exchange_id(&self) -> Option<ExchangeId> {
+        Some(self.exchange.as_ref()?.id)
+    }
+
+    /// The parts of the validation split that the cache keeps, unless its plan is out of date.
+    pub fn validation(&self) -> Option<&[ValidationPart]> {
+        self.is_in_effect().then_some(&self.validation)
+    }
+
+    pub fn shortfall(&self) -> Option<&String> {
+        self.shortfall.as_ref()
+    }
+
+    /// Nothing has happened to the job yet, so a shortfall is a mistake in how it was started. Not if that was
+    /// worked out for a change which has been undone.
+    pub fn is_at_the_start(&self) -> bool {
+        let is_planned_for = self.target.as_ref().is_some_and(|it| it.members == self.job.roster.members);
+        self.job.release.is_none() && self.job.roster.version == 1 && is_planned_for && self.is_in_effect()
+    }
+
+    /// What uncoded delivery would have sent us.
+    pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
+        self.newcomers.iter().filter_map(|&sample| cache.store().size_of(sample)).sum()
+    }
+
+    /// `must_plan_anew` asks for a new plan even if the target is the same.
+    pub fn take_directive(&mut self, directive: Directive, must_plan_anew: bool) {
+        let coming = directive.coming();
+        let Directive { roster, release, goal, seal, .. } = directive;
+        if roster.is_some() || release.is_some() {
+            self.seal = seal;
+        }
+        if let Some(roster) = roster {
+            // What an earlier launch or generation released may be no part of this one's history. If it is, it
+            // comes again here.
+            let is_void = roster.generation != self.job.roster.generation && release.is_none();
+            if is_void || roster.launch != self.job.roster.launch {
+                self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
+                if self.knows_its_readers() {
+                    self.in_hand = InHand::Nothing;
+                }
+            }
+            self.job.roster = roster;
+        }
+        let known = self.job.release.clone();
+        self.job.apply_release(release);
+        if self.job.release != known {
+            self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
+        }
+        match &self.in_hand {
+            InHand::Reading(held) if !self.may_keep(held) => self.in_hand = InHand::Nothing,
+            &InHand::Unknown { oldest_serial } => {
+                self.in_hand = InHand::Unknown { oldest_serial: oldest_serial.min(self.job.serial()) }
+            }
+            _ => {}
+        }
+        self.goal = goal.filter(Goal::is_reachable);
+        if let Some((coming, goal)) = coming.zip(self.goal) {
+            self.job.set_coming(coming);
+            self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
+        }
+        // Hashes that were made by the record alone may be of any age.
+        self.has_new_release |= !mem::replace(&mut self.is_directed, true) && self.job.release.is_some();
+        self.aim(must_plan_anew);
+    }
+
+    /// Sets the target by the master's last word and the trainers'.
+    fn aim(&mut self, must_plan_anew: bool) {
+        let goal = self.job.coming().zip(self.goal.map(|goal| goal.stream));
+        let (release, members) = (self.job.release.clone(), self.job.roster.members.clone());
+        let is_early = goal.is_some() && self.job.is_filling;
+        let origin = if is_early { self.earlier_release.clone() } else { release.clone() };
+        let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
+        let target = Target { release, readable, members, goal, is_filling, origin };
+        let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
+        let is_new_release =
+            is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
+        let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
+        // Trainers may read the validation split before they ask for any epoch.
+        let has_split = !self.job.spec.sizes.validation_ids().is_empty();
+        let divides_anew = has_split && self.target.as_ref().is_none_or(|old| old.members != target.members);
+        if carries_on || (target.goal.is_none() && !is_new_release && !divides_anew) {
+            return;
+        }
+        tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
+        self.has_new_release |= is_new_release && target.release.is_some();
+        if is_new_slice {
+            self.slice =
+                Slice::Unplanned(target.readable.as_ref().and_then(|release| self.lease_on(release)));
+        }
+        // With no goal and no release there is nothing to go by yet, and all that is held is kept.
+        if target.goal.is_some() || target.release.is_some() || has_split {
+            self.phase = match self.phase {
+                Phase::Planning { .. } => Phase::Planning { is_outdated: true },
+                _ => Phase::Due,
+            };
+        }
+        self.target = Some(target);
+    }
+
+    pub fn plan_if_due(&mut self, pool: &mut dyn DiskPool) {
+        let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
+        pool.submit(Task::Plan(Box::new(PlanTask {
+            spec: self.job.spec.clone(),
+            worker: self.name.clone(),
+            memory: self.memory,
+            target: target.clone(),
+            released: self.released().cloned(),
+            planner: mem::take(&mut self.planner),
+        })));
+        self.phase = Phase::Planning { is_outdated: false };
+    }
+
+    pub fn finish_planning(&mut self, planned: PlanOutcome) {
+        let Phase::Planning { is_outdated } = self.phase else { unreachable!("no plan was begun") };
+        self.planner = planned.planner;
+        self.phase = if is_outdated { Phase::Due } else { Phase::Draining(Box::new(planned.plan)) };
+    }
+
+    /// Turns the cache to the new plan, once there is one and the cache has drained.
+    pub fn apply_plan(&mut self, now: Time, cache: &mut SampleCache) {
+        // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
+        if self.is_in_effect()
+            && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
+        {
+            let released = self.released().cloned();
+            self.phase = Phase::Draining(Box::new(EpochPlan {
+                released,
+                share: Err(line),
+                newcomers: Vec::new(),
+                exchange: None,
+                validation: self.validation.clone(),
+            }));
+        }
+        match mem::replace(&mut self.phase, Phase::InEffect) {
+            Phase::Draining(plan) if cache.is_drained() => self.turn_cache(now, *plan, cache),
+            unchanged => self.phase = unchanged,
+        }
+    }
+
+    fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
+        let mut readable = Readable::AsBefore;
+        if let Slice::Unplanned(lease) = self.slice {
+            let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
+            (self.slice, readable) = (known.unwrap_or(Slice::None), Readable::NewSlice(released));
+        }
+        let least_size =
+            |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
+        self.validation = plan.validation;
+        let validation =
+            BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
+        let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        let share = plan.share.and_then(|share| {
+            let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
+            self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
+        });
+        self.shortfall = share.as_ref().err().cloned();
+        if let Some(line) = &self.shortfall {
+            tracing::info!("this worker {line}");
+        }
+        let exchange_was = self.exchange_id();
+        self.exchange = plan.exchange.filter(|_| share.is_ok()).map(Arc::new);
+        // An early release makes a new plan for the same exchange, whose receipts still hold.
+        let handed_over =
+            if self.exchange_id() == exchange_was { cache.plan().handed_over() } else { Vec::new() };
+        let is_filling = self.target.as_ref().is_some_and(|target| target.is_filling);
+        // Only the plan from before an early release can tell which samples were ours already.
+        if !is_filling || self.newcomers.is_empty() {
+            self.newcomers = plan.newcomers;
+        }
+        let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        if !is_filling {
+            self.outgoing = (self.job.serial(), outgoing_bytes);
+        } else if self.exchange.is_some() && self.outgoing.0 + 1 == self.job.serial() {
+            // The slice before an early release is still owed to its next owners, and keeps its room.
+            outgoing_bytes = outgoing_bytes.max(self.outgoing.1);
+        }
+        let members = &self.target.as_ref().expect("a plan is for a target").members;
+        let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
+        let share = match share {
+            // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
+            // should that make way just because both slices are short.
+            Ok(share) if self.coming().is_some_and(|coming| coming.checkpoint.is_some()) => {
+                if self.released_rest().is_some() {
+                    let mean_bytes = self.job.spec.sizes.bytes() / u64::from(members.count());
+                    outgoing_bytes = outgoing_bytes.max(mean_bytes);
+                }
+                share.also_keeping(cache.plan().held())
+            }
+            Ok(share) if self.coming().is_some() => share,
+            // A new master has yet to name a goal, and whatever is held may serve for that.
+            Ok(_) => {
+                if self.disk.fixed_bytes().is_none() {
+                    budget = budget.at_least(cache.store().capacity_bytes());
+                }
+                Share::keeping(cache.plan().held())
+            }
+            Err(_) => Share::keeping(cache.plan().held()),
+        };
+        let share = Share { validation: validation.into_iter().collect(), ..share };
+        // What peers sent for another exchange had its room in another budget, and would push out what is owed.
+        if exchange_was.zip(self.exchange_id()).is_some_and(|(was, is)| was != is) {
+            cache.drop_undecoded_blocks();
+        }
+        if mem::take(&mut self.has_new_release) {
+            cache.distrust_hashes(now, Duration::ZERO);
+        }
+        cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
+        for sample in handed_over {
+            cache.hand_over(sample);
+        }
+    }
+
+    /// What to tell the operator if a fixed `--disk` is less than so many bytes.
+    pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
+        let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
+        let and =
+            if self.job.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
+        Some(format!(
+            "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
+             restart it with more, or add workers"
+        ))
+    }
+
+    /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
+    pub fn lease_on(&self, release: &Release) -> Option<Lease> {
+        let named = (self.job.spec.id(), release, &self.name);
+        let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
+        release.members.contains(&self.name).then(|| XxHash3_64::oneshot(&named).max(NO_LEASE + 1))
+    }
+}

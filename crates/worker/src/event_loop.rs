@@ -1,0 +1,453 @@
+//! The worker as a [`Machine`]: it passes each message and each task's outcome to the part that it concerns,
+//! gives all parts their turn, and has [`report`] tell the master how things stand.
+
+mod report;
+
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_node::{
+    Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+};
+use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
+use reshuffle_store::{Disk, Header, OpenError};
+use reshuffle_wire::{
+    control::{Directive, GoalId, JobState, LaunchId, Order, RoleInfo, WorkerReport},
+    local::{JobSummary, Refusal, Request, Response},
+    message,
+    relay::ToRelay,
+};
+
+use super::{
+    cache::SampleCache,
+    config::WorkerConfig,
+    epoch::EpochState,
+    job_record::{JobRecord, RecordSaver},
+    needs::NeedsReporter,
+    receive::{Probe, Reading, Receiver},
+    serve::PeerServer,
+    storage::Storage,
+    tasks::{DiskPool, Done, ExchangePlan, Split, Task, Watchdog},
+    trainers::{TrainerSessions, ValidationSessions},
+};
+
+const TICK: Duration = ms(100);
+/// How long a file that is longer than `--disk` waits for a master, who knows best what to keep.
+const WAIT_TO_SHRINK: Duration = ms(500);
+
+/// It comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
+/// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
+pub struct Worker {
+    name: String,
+    launch: Option<LaunchId>,
+    disk: DiskLimit,
+    memory: Memory,
+    fresh_store_identity: u64,
+    trust_hashes_for: Duration,
+    pool: Watchdog,
+    master: MasterLink,
+    /// Known from the worker's record, or else from a master's welcome.
+    spec: Option<JobSpec>,
+    /// Known from the worker's record, or else from a master's first directive.
+    pub(super) state: Option<EpochState>,
+    storage: Storage,
+    /// See [`WAIT_TO_SHRINK`].
+    stops_waiting_at: Option<Time>,
+    record: RecordSaver,
+    receiver: Receiver,
+    server: PeerServer,
+    needs: NeedsReporter,
+    trainers: TrainerSessions,
+    validation: ValidationSessions,
+    /// What all local ranks had asked for, as of the last turn.
+    asking: Option<Portion>,
+    last_report: WorkerReport,
+    /// The last that this master was sent.
+    checkpoint_sent: Option<CheckpointId>,
+    /// Whom the master is waiting for, to pass on to trainers.
+    waiting_for: String,
+}
+
+impl Worker {
+    /// Reads the worker's own small record from `disk`. All other work on it goes to `pool`.
+    pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
+        let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
+        let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
+        let discards = record.as_ref().map(|record| record.discards.clone()).unwrap_or_default();
+        let folder_secret = Header::read(disk)?.map_or(fresh_store_identity, |header| header.identity);
+        Ok(Self {
+            launch: config.launch,
+            disk: limit,
+            memory,
+            fresh_store_identity,
+            trust_hashes_for: config.trust_hashes_for,
+            pool: Watchdog::new(pool),
+            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term))
+                .with_folder_secret(folder_secret),
+            spec: record.as_ref().map(|record| record.state.spec.clone()),
+            state: record.map(|record| {
+                let mut state = EpochState::new(name.clone(), limit, memory, record.state);
+                state.seal = record.seal;
+                state.rule_out_slices_before(record.oldest_serial);
+                state
+            }),
+            storage: Storage::UNTRIED,
+            stops_waiting_at: None,
+            record: RecordSaver::default(),
+            receiver: Receiver::new(),
+            server: PeerServer::new(),
+            needs: NeedsReporter::default(),
+            validation: ValidationSessions::new(name.clone(), &config.trainer_files),
+            trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
+            asking: None,
+            last_report: WorkerReport::default(),
+            checkpoint_sent: None,
+            waiting_for: String::new(),
+            name,
+        })
+    }
+
+    fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
+        match order {
+            Order::Welcome { spec, link } => {
+                self.receiver.transport.configure(&link, &self.name, out);
+                if let Some(settings) = link.peers {
+                    self.receiver.peers.configure(settings);
+                    self.server.configure(settings, out);
+                }
+                self.welcome(now, *spec, out);
+            }
+            Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
+            // Each hello of ours would cut the holder of the name off from that relay.
+            Order::NameIsTaken => self.receiver.transport.set_relays(now, Vec::new(), out),
+            Order::Direct(directive) => self.take_directive(now, *directive),
+            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
+            Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
+            Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
+                self.receiver.segments_have_crossed(segments)
+            }
+            Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
+            Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
+                if let Some(cache) = self.storage.cache_mut() {
+                    cache.stop_owing();
+                }
+            }
+            Order::NextPage => self.needs.page_was_taken(),
+            Order::WaitingFor(line) => self.waiting_for = line,
+            _ => {}
+        }
+    }
+
+    fn welcome(&mut self, now: Time, spec: JobSpec, out: &mut Outbox) {
+        // Each master numbers its own goals, and this one has yet to hear our needs.
+        if let Some(state) = &mut self.state {
+            state.goal = None;
+        }
+        self.needs.restart(now, None);
+        self.checkpoint_sent = None;
+        self.receiver.transport.expect_new_list(now);
+        // Let the last master's stream arrive first, or this one would be asked to send it again.
+        if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
+            self.receiver.transport.probe(Probe::Queued, out);
+        }
+        if *self.spec.get_or_insert_with(|| spec.clone()) != spec {
+            self.master.disown_job(now, OpenError::OtherJob.to_string(), out);
+        }
+    }
+
+    fn take_directive(&mut self, now: Time, directive: Directive) {
+        if let (None, Some(spec), Some(roster)) = (&self.state, &self.spec, &directive.roster) {
+            let job = JobState::new(spec.clone(), roster.clone(), None);
+            self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
+        }
+        let Some(state) = &mut self.state else { return };
+        let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
+        if directive.roster.is_some() || directive.release.is_some() || turns {
+            self.record.note_change();
+        }
+        // The roster has only been signed off or sealed, and the stream goes on as it was.
+        let is_same_release =
+            directive.release.as_ref().is_none_or(|(serial, ..)| *serial == state.job.serial());
+        if let Some(roster) = &directive.roster
+            && roster.version == state.job.roster.version
+            && is_same_release
+            && directive.goal.is_some_and(|goal| state.goal == Some(goal))
+        {
+            (state.job.roster, state.seal) = (roster.clone(), directive.seal);
+            return;
+        }
+        let open_serial = state.job.open_serial();
+        // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
+        // anew even for the same goal, so that those samples are wanted again.
+        state
+            .take_directive(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
+        if state.job.open_serial() != open_serial {
+            self.receiver.peers.received_bytes = 0;
+        }
+        self.receiver.expect_stream();
+        self.needs.restart(now, state.goal_to_report_on());
+        self.waiting_for.clear();
+    }
+
+    fn goal_id(&self) -> Option<GoalId> {
+        Some(self.state.as_ref()?.goal?.id)
+    }
+
+    fn hear_trainer(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        let state = self.state.as_ref().filter(|state| state.is_directed());
+        match message::decode(body) {
+            Ok(Request::Identify) => {
+                let job = state.filter(|state| !state.may_be_misled).map(summary);
+                out.send(link, &Response::Identity { name: self.name.clone(), job });
+            }
+            Ok(Request::Discard { lease, positions }) => {
+                if let (Some(state), Some(cache)) = (state, self.storage.cache_mut()) {
+                    self.trainers.discard(lease, &positions, state, cache);
+                }
+            }
+            Ok(Request::Holding(holding)) => self.trainers.note_holding(holding),
+            Ok(Request::NextPage) => {
+                let is_sent = self.storage.cache().is_some_and(|cache| {
+                    self.trainers.send_next_page(link, cache, out)
+                        || self.validation.send_next_page(link, cache, out)
+                });
+                if !is_sent {
+                    self.hang_up_on_trainer(link, out);
+                }
+            }
+            Ok(Request::Validation(request)) => self.validation.take(now, link, request),
+            Ok(request) => self.trainers.take(now, link, request, state, out),
+            Err(error) => {
+                // A trainer of another version reads ours from any answer.
+                out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
+                self.hang_up_on_trainer(link, out);
+            }
+        }
+    }
+
+    fn hang_up_on_trainer(&mut self, link: LinkId, out: &mut Outbox) {
+        out.close(link);
+        self.trainers.hung_up(link);
+        self.validation.hung_up(link);
+    }
+
+    fn finish_task(&mut self, now: Time, done: Done, out: &mut Outbox) {
+        const BEGUN: &str = "a task is begun only once all that it is for exists";
+        match done {
+            Done::Open(outcome) => {
+                let spec = self.spec.as_ref().expect(BEGUN);
+                match self.storage.finish_opening(now, *outcome, spec, self.memory) {
+                    Ok(()) => {}
+                    // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
+                    Err(error @ OpenError::OtherJob) => {
+                        (self.spec, self.state, self.storage) = (None, None, Storage::UNTRIED);
+                        self.master.disown_job(now, error.to_string(), out);
+                    }
+                    Err(error) => out.fail(error),
+                }
+            }
+            Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
+            Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
+            Done::List(Split::Training, listed) => {
+                self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            }
+            Done::List(Split::Validation, listed) => {
+                self.validation.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            }
+            Done::Serve(served) => self.server.finish(now, served, out),
+            Done::SaveRecord(outcome) => self.record.finish(now, outcome),
+            Done::WriteLease(written) => self.trainers.finish_lease_write(now, written),
+        }
+    }
+
+    /// Gives each part its turn, as far as what it needs exists yet. Returns when they are next due.
+    fn advance(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let (spec, pool) = (self.spec.as_ref()?, &mut self.pool);
+        let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
+        self.storage.open_if_due(
+            now,
+            |read_errors| Task::Open { job: spec.id(), worker: worker.clone(), fresh_identity, read_errors },
+            pool,
+        );
+
+        let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
+        let oldest_serial = state.oldest_serial();
+        if state.is_directed() && self.trainers.update_barrier(now, state) {
+            self.receiver.expect_another_plan();
+            self.needs.restart(now, state.goal_to_report_on());
+        }
+        if self.trainers.discards.update_saved(now) || state.oldest_serial() != oldest_serial {
+            self.record.note_change();
+        }
+        let discards = self.trainers.discards.saved();
+        let record = || JobRecord {
+            term: self.master.term(),
+            state: state.job.clone(),
+            discards: discards.clone(),
+            seal: state.seal,
+            oldest_serial: state.oldest_serial(),
+        };
+        self.record.save_if_due(now, record, cache.store(), pool);
+        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
+        if !state.is_directed() {
+            let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
+            if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {
+                return None;
+            }
+            state.aim_by_the_record();
+            state.plan_if_due(pool);
+            state.apply_plan(now, cache);
+            return cache.poll(now, state.cache_mode(), pool);
+        }
+
+        state.plan_if_due(pool);
+        state.apply_plan(now, cache);
+        cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
+        if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
+            out.fail(format!("worker {worker} {line}"));
+        }
+        self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
+        self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
+
+        let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
+
+        // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
+        let mode = state.cache_mode();
+        cache.poll(now, mode, pool);
+        let released = state.released_samples().map_or(&[][..], |slice| slice);
+        // Before the trainers' turn, so that what they wait for is fetched first.
+        if state.is_in_effect() && state.is_filling() {
+            self.receiver.fill_gaps(now, released, cache, out);
+        }
+        let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
+        let asking = self.trainers.asking(state).cloned();
+        if mem::replace(&mut self.asking, asking) != self.asking && self.asking.is_some() {
+            cache.distrust_hashes(now, self.trust_hashes_for);
+            if state.is_in_effect() && self.asking.as_ref() == state.coming() {
+                cache.read_slice_back();
+            }
+        }
+        if !state.may_be_misled {
+            self.validation.serve(now, state, cache, pool, out);
+        }
+        if state.is_in_effect() {
+            let early_start = state.early_start();
+            if let Some(position) = self.trainers.awaited_position(state, cache) {
+                self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
+            }
+            let awaited = &self.trainers.awaited_samples(state);
+            due.extend(self.receiver.poll(
+                now,
+                Reading { slice: released, early_start, awaited },
+                cache,
+                out,
+            ));
+            let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
+            if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
+                self.master.send(&needs, out);
+            }
+        }
+        due.extend(cache.poll(now, mode, pool).into_iter().chain(serve_at));
+        if state.is_in_effect() {
+            due.extend(self.needs.wake_at(cache));
+        } else if state.awaits_drain() && cache.is_drained() {
+            due.push(now);
+        }
+        due.into_iter().min()
+    }
+}
+
+fn summary(state: &EpochState) -> JobSummary {
+    let job = &state.job;
+    JobSummary {
+        id: job.spec.id(),
+        corpus_samples: job.spec.sizes.samples(),
+        classes: job.spec.classes.clone(),
+        members: job.roster.members.clone(),
+        epoch: job.release.as_ref().map(|release| release.epoch),
+        has_slice: state.leased().is_some(),
+    }
+}
+
+impl Machine for Worker {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.master.is(link) {
+            let term = self.master.term();
+            if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.obey(now, order, out);
+            }
+            if let Some(state) = self.state.as_mut().filter(|_| self.master.is_welcomed()) {
+                state.may_be_misled = self.master.may_be_superseded();
+            }
+            if self.master.term() != term {
+                self.record.note_change();
+            }
+        } else if self.receiver.transport.has(link) {
+            let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
+            self.receiver.transport.receive(now, link, &body, cache, out);
+        } else if let Some(cache) =
+            self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
+        {
+            self.receiver.transport.receive_multicast(now, body, cache, out);
+        } else if self.receiver.peers.has(link) {
+            let cache = self.storage.cache_mut().expect("peers are dialled only once the cache is open");
+            self.receiver.peers.receive(now, link, &body, cache, out);
+        } else if let Some(listener) = self.server.listener_on(link) {
+            listener.receive(&body, out);
+        } else {
+            self.hear_trainer(now, link, &body, out);
+        }
+    }
+
+    fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
+    }
+
+    fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        self.master.receive_part(now, link);
+        self.receiver.transport.receive_part(now, link, bytes, out);
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        if self.master.is(link) {
+            self.master.closed(now, link);
+        } else if self.receiver.transport.has(link) {
+            self.receiver.transport.closed(now, link);
+        } else {
+            self.receiver.peers.closed(now, link);
+            self.server.closed(link);
+            self.validation.hung_up(link);
+            self.trainers.hung_up(link);
+        }
+    }
+
+    /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
+    fn reads_from(&self, link: LinkId) -> bool {
+        !(self.storage.cache().is_some_and(SampleCache::backlog_is_full)
+            && (self.receiver.transport.has(link) || self.receiver.peers.has(link)))
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let remembered = || self.state.as_ref().map(|state| state.job.clone());
+        let seal = self.state.as_ref().and_then(|state| state.seal);
+        let role =
+            || RoleInfo::Worker { disk: self.disk, remembered: remembered(), seal, launch: self.launch };
+        let master_due = self.master.poll(now, out, role);
+        self.pool.set_time(now);
+        while let Some(done) = self.pool.finished() {
+            self.finish_task(now, done, out);
+        }
+        let parts_due = self.advance(now, out);
+        if let Some(state) = &self.state {
+            self.trainers.count_read_wait(now, state);
+        }
+        self.report(now, out);
+        self.reassure_trainers(now, out);
+        master_due.min(parts_due.unwrap_or(Time::MAX)).min(now + TICK)
+    }
+
+    fn vitals(&self, _: Time) -> Option<Vitals> {
+        let (problem, worker) = (self.last_report.problem.clone(), Some(Box::new(self.last_report.clone())));
+        Some(Vitals::Follower(Follower { worker, ..self.master.vitals().with_problem(problem) }))
+    }
+}

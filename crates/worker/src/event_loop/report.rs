@@ -1,0 +1,138 @@
+//! What the worker says of itself: to the master, and to trainers that wait.
+
+use reshuffle_node::{Outbox, Time};
+use reshuffle_plan::{Portion, ReadingOrder};
+use reshuffle_wire::{
+    control::{GoalProgress, ToMaster, WorkerReport},
+    local::Progress,
+};
+
+use super::Worker;
+use crate::{cache::SampleCache, epoch::EpochState, trainers::TrainerSessions};
+
+impl Worker {
+    /// Reports to the master: at once if it acts on what has changed, and otherwise with the next heartbeat.
+    pub(super) fn report(&mut self, now: Time, out: &mut Outbox) {
+        let decisive = |report: &WorkerReport| {
+            let progress =
+                report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
+            let ask = (report.asking, report.resuming, report.asks_early);
+            let known = (report.release_serial, report.roster_version, report.saved_roster);
+            (known, ask, progress, report.address.is_some(), report.roll_call.clone())
+        };
+        if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
+            && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
+        {
+            self.master.send(&ToMaster::Checkpoint(checkpoint), out);
+        }
+        let report = self.status(now);
+        if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
+            self.master.report(now, &ToMaster::Worker(report.clone()), out);
+            self.last_report = report;
+        }
+    }
+
+    fn asking(&self) -> Option<Portion> {
+        let state =
+            self.state.as_ref().filter(|state| state.is_directed() && self.storage.cache().is_some())?;
+        self.trainers.asking(state).cloned().or_else(|| self.trainers.asking_again(state))
+    }
+
+    /// Why `--disk` or the memory will not do, and the remedy.
+    fn shortfall(&self) -> Option<String> {
+        let state = self.state.as_ref()?;
+        // The slice that trainers read may be too large although the coming one is not, as after an early start.
+        state.shortfall().cloned().or_else(|| {
+            let plan = self.storage.cache()?.plan();
+            let validation_bytes = if self.validation.has_waiters() { plan.validation_bytes() } else { 0 };
+            state.disk_shortfall(plan.pinned_bytes().saturating_add(validation_bytes))
+        })
+    }
+
+    fn status(&self, now: Time) -> WorkerReport {
+        let (state, cache) = (self.state.as_ref(), self.storage.cache());
+        let shortfall = self.shortfall();
+        let (asking, resuming) = self.asking().as_ref().map(Portion::id).unzip();
+        WorkerReport {
+            release_serial: state.map_or(0, |state| state.job.serial()),
+            roster_version: state.map_or(0, |state| state.job.roster.version),
+            saved_roster: self.record.saved_roster(),
+            roll_call: self.master.roll_call(now).map(Box::new),
+            asking,
+            resuming: resuming.flatten(),
+            asks_early: self.trainers.early_start().is_some(),
+            asked_ago: self.trainers.asked_ago(now),
+            read_wait: self.trainers.read_wait(now),
+            has_waiting_trainer: self.trainers.has_waiters(),
+            progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
+            store_identity: cache.map_or(0, |cache| cache.store().header().identity),
+            disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
+            disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
+            disk_tasks: self.pool.cache_tasks,
+            damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
+            problem: shortfall
+                .clone()
+                .or_else(|| self.storage.problem(now))
+                .or_else(|| self.trainers.problem())
+                .or_else(|| self.pool.problem())
+                .or_else(|| self.receiver.transport.problem(now))
+                .or_else(|| self.record.problem()),
+            is_blocked: shortfall.is_some(),
+            unicast_cause: self.receiver.transport.unicast_cause(),
+            is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
+            address: self.server.address(),
+            peer_bytes: self.receiver.peers.received_bytes,
+        }
+    }
+
+    /// Absent until the master has our needs for its goal.
+    fn progress(&self, state: &EpochState, cache: &SampleCache) -> Option<GoalProgress> {
+        let goal = self.needs.sent_for().filter(|_| self.master.is_welcomed())?;
+        let (held_samples, slice_samples) = cache.plan().slice_progress();
+        let is_ready = state.is_in_effect() && state.shortfall().is_none() && cache.is_ready();
+        // Adding these up takes a pass over the slice, so it is done once.
+        let last = self.last_report.progress.filter(|last| last.goal == goal);
+        let moved_bytes = || last.and_then(|last| last.ready).unwrap_or_else(|| state.moved_bytes(cache));
+        Some(GoalProgress {
+            goal,
+            segment_limit: self.needs.segment_limit(),
+            held_samples,
+            slice_samples,
+            ready: is_ready.then(moved_bytes),
+            missed_much: self.receiver.missed_much(),
+            set_back: cache.plan().was_set_back(),
+            awaits_room: self.receiver.awaits_room(cache),
+            is_cramped: self.receiver.is_cramped(cache),
+            awaited_segment: self
+                .trainers
+                .awaited_position(state, cache)
+                .and_then(|position| ReadingOrder::segment(position as usize, slice_samples as usize)),
+        })
+    }
+
+    /// Tells trainers that wait what for.
+    pub(super) fn reassure_trainers(&mut self, now: Time, out: &mut Outbox) {
+        let (cache, shortfall) = (self.storage.cache(), self.shortfall());
+        let waiting_for = |trainers: &TrainerSessions| {
+            // The master names only the first problem among the members.
+            let unopened = self.storage.problem(now).filter(|_| cache.is_none());
+            if let Some(problem) = unopened.or_else(|| shortfall.clone()).or_else(|| trainers.problem()) {
+                return format!("{} ({problem})", self.name);
+            }
+            match self.state.as_ref().filter(|_| self.master.is_welcomed()) {
+                None => self.master.awaited(),
+                Some(state) => trainers.obstacle(state).unwrap_or_else(|| self.waiting_for.clone()),
+            }
+        };
+        let (held_samples, slice_samples) = cache.map_or((0, 0), |cache| cache.plan().slice_progress());
+        let progress =
+            |trainers: &_| Progress { held_samples, slice_samples, waiting_for: waiting_for(trainers) };
+        self.trainers.reassure(now, progress, out);
+        let waiting_for = || match self.storage.problem(now).or_else(|| shortfall.clone()) {
+            Some(problem) => format!("{} ({problem})", self.name),
+            None if self.master.is_welcomed() => "a sender to supply validation samples".into(),
+            None => self.master.awaited(),
+        };
+        self.validation.reassure(now, waiting_for, out);
+    }
+}

@@ -1,0 +1,244 @@
+//! Fetching plain what the stream will not bring. This one path catches up after every fault.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reshuffle_node::{Outbox, Time, window_estimator::WindowEstimator};
+use reshuffle_plan::{DiskPlan, SampleId};
+use reshuffle_wire::{
+    control::EarlyStart,
+    relay::{FetchList, MAX_FETCH_SAMPLES},
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    backoff::FetchBackoff,
+    upstream::{RequestId, Upstream},
+};
+use crate::{
+    cache::{Mark, SampleCache},
+    throttle::Throttle,
+};
+
+/// Fetches grow beyond the least only where the senders, or their corpus, are far away.
+const LEAST_FETCH_BYTES: u64 = 1 << 20;
+const MOST_FETCH_BYTES: u64 = 8 << 20;
+/// Far less than a relay will queue for us, so that a draft is completed however slow the disk is.
+const GAP_BYTES: u64 = 8 << 20;
+const FETCHES_AT_ONCE: usize = 4;
+/// With only one, a read that began while that was under way would get an ordinary fetch.
+const URGENT_FETCHES_AT_ONCE: usize = 2;
+/// Senders answer in the order of asking. In an early start other workers' reads wait behind each fetch, so the
+/// least is then no more than this part of a slice.
+const FETCHES_A_SLICE: u64 = 256;
+
+#[derive(Default)]
+pub struct Fetcher {
+    to_fetch: VecDeque<SampleId>,
+    to_fetch_throttle: Throttle,
+    /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
+    /// Starting a huge sample over at each lost stripe might never end.
+    to_complete: BTreeMap<SampleId, Option<u64>>,
+    fetches: BTreeMap<RequestId, Fetch>,
+    /// The samples of all those.
+    fetching: BTreeSet<SampleId>,
+    backoff: FetchBackoff,
+    fetch_at: Time,
+    window: WindowEstimator,
+}
+
+/// What trainers do, which decides what is fetched first.
+#[derive(Clone, Copy, Default)]
+pub struct Reading<'a> {
+    /// Their slice, in training order.
+    pub slice: &'a [SampleId],
+    /// Whether they start early, and so will soon wait for whatever the coming slice lacks.
+    pub early_start: Option<EarlyStart>,
+    /// After an early release, the samples that reads wait for, in training order.
+    pub awaited: &'a [SampleId],
+}
+
+impl Reading<'_> {
+    /// What the plan has to fetch. Samples that trainers wait for come first, and in their order.
+    fn to_fetch(self, plan: &DiskPlan) -> Vec<SampleId> {
+        // Until an early release, `slice` is the one that trainers are leaving. Its samples may have to wait for
+        // room, and must not hold up the validation part, which trainers may want before they ask.
+        let is_wanted = |sample| self.early_start == Some(EarlyStart::Released) || plan.is_pinned(sample);
+        let mut samples = plan.to_fetch();
+        if samples.first().is_some_and(|&first| is_wanted(first)) {
+            let missing = self.slice.iter().zip(0..).filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
+            let positions: FxHashMap<_, _> = missing.collect();
+            samples.sort_by_cached_key(|it| (!plan.is_pinned(*it), *positions.get(it).unwrap_or(&u32::MAX)));
+        }
+        samples
+    }
+}
+
+struct Fetch {
+    samples: Vec<SampleId>,
+    is_urgent: bool,
+    most_bytes: u64,
+    asked_at: Time,
+    /// Once the transport has brought all that it will: what the disk must get through before we know the result.
+    ended_at: Option<Mark>,
+}
+
+impl Fetcher {
+    pub fn transport_has_ended(&mut self, id: RequestId, cache: &SampleCache) {
+        self.fetches.get_mut(&id).expect("only our fetches end").ended_at = Some(cache.mark());
+    }
+
+    /// The room that is promised to the fetches under way.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.fetches.values().map(|fetch| fetch.most_bytes).fold(0, u64::saturating_add)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.fetches.is_empty()
+    }
+
+    /// If nothing waits to be fetched, lists what `more` gives. That is told the bytes of one fetch.
+    pub fn top_up(&mut self, more: impl FnOnce(u64) -> Vec<SampleId>) {
+        if self.to_fetch.is_empty() {
+            self.to_fetch = more(self.batch_bytes(LEAST_FETCH_BYTES)).into();
+        }
+    }
+
+    fn batch_bytes(&self, least_bytes: u64) -> u64 {
+        (self.window.window_bytes() / FETCHES_AT_ONCE as u64).clamp(least_bytes, MOST_FETCH_BYTES)
+    }
+
+    pub fn lacks_room(&self, cache: &SampleCache) -> bool {
+        self.to_fetch.front().is_some_and(|&sample| !cache.plan().may_fetch(sample, 0))
+    }
+
+    /// Neither the stream nor a peer will bring more of the drafts that are not awaited.
+    pub fn complete_drafts(&mut self, cache: &SampleCache) {
+        let is_left = |sample: &SampleId| !self.fetching.contains(sample) && !cache.plan().awaits(*sample);
+        for sample in cache.store().drafts().filter(is_left) {
+            self.to_complete.entry(sample).or_default();
+        }
+    }
+
+    /// `copying_bytes` is the room that is promised to what peers are sending. Returns when to be polled again, if
+    /// nothing happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        copying_bytes: u64,
+        reading: Reading,
+        cache: &SampleCache,
+        transport: &mut Upstream,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        let is_over = |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.has_written(mark));
+        for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.judge(now, &fetch, cache);
+        }
+        if self.to_fetch_throttle.due_at(cache.shortages()).is_some_and(|at| now >= at) {
+            self.to_fetch = reading.to_fetch(cache.plan()).into();
+            self.to_fetch_throttle.note_pass(now, cache.shortages(), cache.pause_between_passes());
+        }
+        self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
+
+        let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
+        while now >= self.fetch_at
+            && transport.can_fetch()
+            && let Some(wanted) = self.next_urgent(reading, cache).or_else(|| {
+                if self.fetches.len() >= at_once {
+                    return None;
+                }
+                self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, reading, cache))
+            })
+        {
+            tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
+            self.fetching.extend(&wanted.samples);
+            let most_bytes = most_bytes(&wanted.samples, cache);
+            let (samples, is_urgent) = (wanted.samples.clone(), wanted.is_urgent);
+            let fetch = Fetch { samples, is_urgent, most_bytes, asked_at: now, ended_at: None };
+            self.fetches.insert(transport.fetch(wanted, out), fetch);
+        }
+        let list_at = self.to_fetch_throttle.due_at(cache.shortages());
+        list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+    }
+
+    /// Lists again what the fetch did not bring, and backs off if that was everything.
+    fn judge(&mut self, now: Time, fetch: &Fetch, cache: &SampleCache) {
+        let mut missing = 0;
+        for &sample in &fetch.samples {
+            self.fetching.remove(&sample);
+            let gap = cache.store().first_gap(sample).map(|gap| gap.start);
+            let is_stuck = gap.is_some() && self.to_complete.insert(sample, gap) == Some(gap);
+            missing += usize::from(is_stuck || cache.plan().wants(sample));
+        }
+        if missing == 0 {
+            // A fetch that was turned away says nothing of how far the senders are.
+            self.window.record_round_trip(now - fetch.asked_at);
+        } else {
+            self.to_fetch_throttle.invalidate();
+        }
+        self.window.record_confirmed(
+            now,
+            fetch.samples.iter().filter_map(|&sample| cache.store().size_of(sample)).sum(),
+        );
+        if missing == fetch.samples.len() {
+            self.fetch_at = now + self.backoff.prolong(fetch.most_bytes);
+        } else {
+            (self.backoff, self.fetch_at) = (FetchBackoff::default(), now);
+        }
+    }
+
+    /// All that reads wait for. Such a fetch goes beside the others, which may have a long queue ahead of them.
+    fn next_urgent(&self, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
+        if self.fetches.values().filter(|fetch| fetch.is_urgent).count() >= URGENT_FETCHES_AT_ONCE {
+            return None;
+        }
+        let is_left = |it| cache.plan().wants(it) && !cache.plan().awaits(it) && !self.fetching.contains(&it);
+        let samples: Vec<_> =
+            reading.awaited.iter().copied().filter(|&it| is_left(it)).take(MAX_FETCH_SAMPLES).collect();
+        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: true })
+    }
+
+    fn next_gap(&self, cache: &SampleCache) -> Option<FetchList> {
+        let sample = *self.to_complete.keys().find(|sample| !self.fetching.contains(sample))?;
+        let gap = cache.store().first_gap(sample)?;
+        Some(FetchList {
+            samples: vec![sample],
+            span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)),
+            is_urgent: false,
+        })
+    }
+
+    fn next_batch(&mut self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
+        self.to_fetch.front()?;
+        let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
+        let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
+        let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
+        let least_early_bytes = (slice_bytes / FETCHES_A_SLICE).clamp(1, LEAST_FETCH_BYTES);
+        let batch_bytes = match reading.early_start {
+            None => self.batch_bytes(LEAST_FETCH_BYTES),
+            // These are not yet in reading order, and a first read whose sample is in one must wait for all before it.
+            Some(EarlyStart::Asked) => least_early_bytes,
+            Some(_) => self.batch_bytes(least_early_bytes),
+        };
+        let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
+        let (mut samples, mut bytes) = (Vec::new(), 0);
+        while bytes < batch_bytes
+            && samples.len() < most_samples
+            && let Some(&sample) = self.to_fetch.front()
+        {
+            if cache.plan().wants(sample) && !self.fetching.contains(&sample) {
+                if !cache.plan().may_fetch(sample, in_flight + bytes) {
+                    break;
+                }
+                bytes += most_bytes(&[sample], cache);
+                samples.push(sample);
+            }
+            self.to_fetch.pop_front();
+        }
+        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: false })
+    }
+}
+
+fn most_bytes<'a>(samples: impl IntoIterator<Item = &'a SampleId>, cache: &SampleCache) -> u64 {
+    samples.into_iter().map(|&sample| cache.sizes().bounds(sample).1).fold(0, u64::saturating_add)
+}

@@ -1,0 +1,185 @@
+//! Getting blocks to the cache: from the stream, and by fetching what the stream did not bring.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `multicast` | the groups, and the blocks that come as datagrams |
+//! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
+//! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `peers` | copying samples from their last owners, where that takes the place of a stream |
+//! | `gaps` | what a stream in reading order has passed without bringing |
+//! | this one | when the stream has truly ended |
+
+mod backoff;
+mod fetch;
+mod gaps;
+mod multicast;
+mod peers;
+#[cfg(test)]
+mod tests;
+mod upstream;
+
+use std::ops::Range;
+
+use reshuffle_node::{Outbox, Time};
+use reshuffle_plan::{ReadingOrder, SampleId};
+use reshuffle_wire::relay::ToRelay;
+
+use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
+pub use self::{fetch::Reading, upstream::Probe};
+use super::cache::{Mark, SampleCache};
+
+pub struct Receiver {
+    pub transport: Upstream,
+    pub peers: PeerTransport,
+    fetcher: Fetcher,
+    stream: StreamPhase,
+    gaps: GapFinder,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum StreamPhase {
+    Flowing,
+    /// The master says that all of it has crossed the link.
+    Announced,
+    /// Waiting for what the transport still holds.
+    Probing,
+    /// Waiting for the cache to get through what has come.
+    Writing(Mark),
+    /// Much of it never came. Others may have missed as much, and then the master sends it again.
+    MissedMuch,
+    /// What is missing now will not come.
+    Ending,
+    /// The cache has been told so.
+    Ended,
+}
+
+impl Receiver {
+    pub fn new() -> Self {
+        Self {
+            transport: Upstream::new(),
+            peers: PeerTransport::default(),
+            fetcher: Fetcher::default(),
+            stream: StreamPhase::Flowing,
+            gaps: GapFinder::default(),
+        }
+    }
+
+    /// A stream has begun, or begun again under a new master.
+    pub fn expect_stream(&mut self) {
+        (self.stream, self.gaps) = (StreamPhase::Flowing, GapFinder::default());
+    }
+
+    /// The cache turns to another plan for the same stream, which does not know yet if that has ended.
+    pub fn expect_another_plan(&mut self) {
+        if self.stream == StreamPhase::Ended {
+            self.stream = StreamPhase::Ending;
+        }
+    }
+
+    pub fn segments_have_crossed(&mut self, segments: Range<u32>) {
+        self.gaps.segments_have_crossed(segments);
+    }
+
+    /// Has what the stream passed over fetched now, so that a trainer need not wait for its end.
+    /// `slice` is in training order, and the cache must follow the plan that fills it.
+    pub fn fill_gaps(&mut self, now: Time, slice: &[SampleId], cache: &mut SampleCache, out: &mut Outbox) {
+        for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
+            for &sample in &slice[ReadingOrder::positions(segments, slice.len())] {
+                cache.stop_awaiting(sample);
+            }
+        }
+        self.fetcher.complete_drafts(cache);
+    }
+
+    pub fn end_is_announced(&mut self) {
+        self.stream = StreamPhase::Announced;
+    }
+
+    pub fn missed_much(&self) -> bool {
+        self.stream == StreamPhase::MissedMuch
+    }
+
+    /// In an exchange: whether nothing is on its way, and there is no room to ask for more.
+    pub fn awaits_room(&self, cache: &SampleCache) -> bool {
+        let is_idle = self.peers.is_exchanging() && self.peers.is_idle() && self.fetcher.is_idle();
+        is_idle && (self.peers.lacks_room() || self.fetcher.lacks_room(cache))
+    }
+
+    pub fn is_cramped(&self, cache: &SampleCache) -> bool {
+        self.peers.is_cramped(self.fetcher.reserved_bytes(), cache)
+    }
+
+    /// The master will not send the stream again.
+    pub fn fetch_the_rest(&mut self) {
+        if self.missed_much() {
+            self.stream = StreamPhase::Ending;
+        }
+    }
+
+    /// Whether no block that was sent so far, or is sent from now on, would be missed.
+    pub fn has_caught_up(&mut self) -> bool {
+        self.transport.is_listening() && !self.transport.is_probing(Probe::Queued)
+    }
+
+    /// Keeps the transport going, also while there is no plan to fetch by.
+    pub fn poll_transport(
+        &mut self,
+        now: Time,
+        hello: impl Fn() -> ToRelay,
+        cache: &SampleCache,
+        out: &mut Outbox,
+    ) {
+        if cache.backlog_is_full() {
+            self.transport.hold_back(now, out);
+        }
+        for fetch in self.transport.poll(now, hello, out) {
+            self.fetcher.transport_has_ended(fetch, cache);
+        }
+    }
+
+    /// The cache must follow the plan for the goal. Returns when to be polled again, if nothing happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        reading: Reading,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        self.transport.set_early_start(reading.early_start);
+        while let Some(next) = self.next_phase(now, cache, out) {
+            tracing::debug!(phase = ?next, "the end of the stream");
+            self.stream = next;
+        }
+        let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
+        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache));
+        // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
+        if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
+            self.fetcher.complete_drafts(cache);
+        }
+        let fetch_at =
+            self.fetcher.poll(now, self.peers.reserved_bytes(), reading, cache, &mut self.transport, out);
+        fetch_at.into_iter().chain(ask_at).chain(self.transport.due_at()).min()
+    }
+
+    fn next_phase(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<StreamPhase> {
+        match self.stream {
+            StreamPhase::Announced if !self.transport.is_connecting(now) => {
+                if cache.plan().awaits_stream() {
+                    self.transport.probe(Probe::Queued, out);
+                }
+                Some(StreamPhase::Probing)
+            }
+            StreamPhase::Probing if !self.transport.is_probing(Probe::Queued) => {
+                Some(StreamPhase::Writing(cache.mark()))
+            }
+            StreamPhase::Writing(mark) if cache.has_written(mark) => {
+                Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Ending })
+            }
+            StreamPhase::Ending => {
+                cache.end_stream();
+                Some(StreamPhase::Ended)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,447 @@
+//! Copying the coming slice from its last owners, under `--transport peers`. Whatever they do not give is left to
+//! `fetch`, so each sample is asked of a peer only until it has had one answer.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `wanted` | the samples, and the fingerprints that judge them |
+//! | `owner` | what each last owner has yet to give, and how long to wait for it |
+//! | `speeds` | which owners are so much slower than most that senders should help |
+//! | `visit` | one connection |
+//! | this one | whom to visit next, and how much to ask for at once |
+
+mod owner;
+mod speeds;
+#[cfg(test)]
+mod tests;
+mod visit;
+mod wanted;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms, pacer::Pacer};
+use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
+use reshuffle_wire::{
+    access::Role,
+    peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
+};
+
+use self::{
+    owner::Owner,
+    speeds::Speeds,
+    visit::{Answer, Heard, Obstacle, Visit},
+    wanted::WantedList,
+};
+use super::upstream::Upstream;
+use crate::{
+    cache::{Mark, SampleCache},
+    tasks::ExchangePlan,
+};
+
+/// So many owners are copied from at once.
+const OWNERS_AT_ONCE: usize = 4;
+/// With those that only wait for a receipt, or that lag.
+const MOST_VISITS: usize = MAX_CALLERS / 2;
+/// An owner that lags by this much no longer keeps others from their turn.
+const PASSED_OVER_AFTER: Duration = ms(1000);
+/// What may be on its way from the owners that keep up.
+const WINDOW_BYTES: u64 = 8 << 20;
+/// Under a cap, a request is no longer than this, so that the cap holds over short spans too.
+const REQUEST_TAKES: Duration = ms(20);
+/// An owner keeps up if each answer takes no longer than this, plus its bytes at that rate.
+const ANSWER_MAY_TAKE: Duration = ms(200);
+const LEAST_BYTES_PER_SECOND: u64 = 512 << 10;
+/// A worker with room for less than one such part of a slice is cramped. With a spare of 0.1, some worker never is.
+const CRAMPED_SLICE_PARTS: u64 = 32;
+/// About what a sample's label adds to it.
+const LABEL_BYTES: u64 = 128;
+/// A longer gap between two polls was our own pause, and not an owner's.
+const LONGEST_TURN: Duration = ms(500);
+
+#[derive(Default)]
+pub struct PeerTransport {
+    addresses: BTreeMap<String, String>,
+    pacer: Pacer,
+    exchange: Option<Exchange>,
+    /// The messages of blocks that peers have sent since this was last reset.
+    pub received_bytes: u64,
+}
+
+struct Exchange {
+    job: JobId,
+    plan: Arc<ExchangePlan>,
+    wanted: WantedList,
+    /// The owners that are not being visited, in their order.
+    waiting: VecDeque<Owner>,
+    /// The round that goes first.
+    first_round: usize,
+    visits: BTreeMap<LinkId, Visit>,
+    speeds: Speeds,
+    unwritten: VecDeque<Answer>,
+    /// Blocks before this came under an earlier plan, and take room that nobody has counted.
+    begun_at: Mark,
+    /// As of the last poll.
+    lacks_room: bool,
+    polled_at: Time,
+}
+
+impl PeerTransport {
+    pub fn configure(&mut self, settings: PeerSettings) {
+        self.pacer.bits_per_second = settings.bits_per_second;
+    }
+
+    pub fn learn_addresses(&mut self, addresses: Vec<(String, String)>) {
+        self.addresses.extend(addresses);
+        while self.addresses.len() > Membership::MAX_WORKERS {
+            self.addresses.pop_last();
+        }
+    }
+
+    /// Turns to the exchange that the cache is planned for, if that has changed.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        job: impl FnOnce() -> JobId,
+        plan: Option<&Arc<ExchangePlan>>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let is_outdated =
+            |exchange: &mut Exchange| plan.is_none_or(|plan| !Arc::ptr_eq(plan, &exchange.plan));
+        for link in self.exchange.take_if(is_outdated).into_iter().flat_map(|old| old.visits.into_keys()) {
+            out.close(link);
+        }
+        if let (None, Some(plan)) = (&self.exchange, plan) {
+            self.exchange = Some(Exchange::new(now, job(), plan.clone(), cache));
+        }
+    }
+
+    /// Trainers wait for a sample of this round.
+    pub fn go_on_from(&mut self, round: usize) {
+        if let Some(exchange) = &mut self.exchange {
+            exchange.first_round = round;
+        }
+    }
+
+    pub fn is_exchanging(&self) -> bool {
+        self.exchange.is_some()
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.visits.contains_key(&link))
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: &Bytes,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(visit) = exchange.visits.get_mut(&link) else { return };
+        match visit.receive(body, &exchange.wanted, cache) {
+            Ok(Heard::Welcome) => {}
+            Ok(Heard::Busy) => {
+                out.close(link);
+                let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
+                owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
+                exchange.waiting.push_back(owner);
+            }
+            Ok(Heard::Answer(answer)) => {
+                self.received_bytes += body.len() as u64;
+                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
+                let due = time_for(answer.genuine_bytes, &exchange.plan, &self.pacer);
+                visit.owner.lag = visit.owner.lag.saturating_sub(due);
+                exchange.speeds.of(&visit.owner.name).bytes += answer.genuine_bytes;
+                exchange.unwritten.push_back(answer);
+            }
+            Err(_) => {
+                tracing::debug!(owner = visit.owner.name, "a peer broke the protocol");
+                out.close(link);
+                self.closed(now, link);
+            }
+        }
+    }
+
+    pub fn closed(&mut self, now: Time, link: LinkId) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(mut visit) = exchange.visits.remove(&link) else { return };
+        if !visit.has_idled(now) {
+            visit.owner.put_off(now);
+        }
+        exchange.waiting.push_back(visit.end());
+    }
+
+    /// Leaves to the senders the last samples of a slow owner, about so many `bytes`. The owner goes on from the first,
+    /// so each side gives what it can, and senders that are slower still get little to do.
+    pub fn take_from_a_slow_owner(&mut self, bytes: u64, cache: &mut SampleCache) -> Vec<SampleId> {
+        let Some(Exchange { visits, speeds, wanted, .. }) = &mut self.exchange else { return Vec::new() };
+        let mut owners =
+            visits.values_mut().map(|visit| &mut visit.owner).filter(|it| it.has_unbegun_samples());
+        let slow = owners.find(|owner| speeds.is_slow(&owner.name));
+        slow.map_or_else(Vec::new, |owner| owner.give_up_last(bytes, wanted, cache))
+    }
+
+    /// The room that is promised to what has been asked for and is not yet written.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.exchange.as_ref().map_or(0, Exchange::reserved_bytes)
+    }
+
+    /// Whether nothing is under way here that could bring the slice or another worker any further.
+    pub fn is_idle(&self) -> bool {
+        self.exchange.as_ref().is_none_or(|exchange| {
+            let is_idle = |visit: &Visit| !visit.awaits_owner() && visit.owner.receipts.is_empty();
+            exchange.unwritten.is_empty() && exchange.visits.values().all(is_idle)
+        })
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.lacks_room)
+    }
+
+    /// Whether the free room, with what fetches and copies take and what receipts will free elsewhere, is next to none.
+    pub fn is_cramped(&self, fetching_bytes: u64, cache: &SampleCache) -> bool {
+        let Some(exchange) = &self.exchange else { return false };
+        let owners = exchange.visits.values().map(|visit| &visit.owner).chain(&exchange.waiting);
+        let receipts = owners.flat_map(|owner| &owner.receipts).map(|receipt| receipt.bytes);
+        let moving_bytes =
+            receipts.chain([exchange.reserved_bytes()]).fold(fetching_bytes, u64::saturating_add);
+        let least_bytes = cache.sizes().bytes() / exchange.plan.workers.max(1) as u64 / CRAMPED_SLICE_PARTS;
+        moving_bytes < least_bytes && !cache.plan().has_room_to_spare(least_bytes)
+    }
+
+    /// `fetching_bytes` is the room that fetches have been promised. Returns when to be polled again, if nothing
+    /// happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        cache: &mut SampleCache,
+        senders: &mut Upstream,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        let exchange = self.exchange.as_mut()?;
+        exchange.wanted.poll(now, senders, out);
+        while let Some(answer) = exchange.unwritten.pop_front_if(|answer| cache.has_written(answer.mark)) {
+            for sample in answer.ended {
+                cache.stop_awaiting(sample);
+            }
+        }
+        exchange.end_visits(now, &self.pacer, cache, out);
+        exchange.lacks_room = false;
+        if cache.has_written(exchange.begun_at) {
+            exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
+        }
+        exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
+        if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
+            cache.sync_soon();
+        }
+        let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
+        visits_at.chain([self.pacer.free_at()]).filter(|&at| at > now).min()
+    }
+}
+
+impl Exchange {
+    fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
+        let mut wanted = WantedList::default();
+        let waiting = plan.sources.iter().map(|source| Owner::new(source, &mut wanted, cache)).collect();
+        let (visits, speeds, unwritten) = Default::default();
+        Self {
+            job,
+            plan,
+            wanted,
+            waiting,
+            first_round: 0,
+            visits,
+            speeds,
+            unwritten,
+            begun_at: cache.mark(),
+            lacks_room: false,
+            polled_at: now,
+        }
+    }
+
+    fn reserved_bytes(&self) -> u64 {
+        let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
+        asked.chain(self.unwritten.iter().map(|answer| answer.room_bytes)).fold(0, u64::saturating_add)
+    }
+
+    /// Counts the owners' lag, sends receipts, and ends the visits that are over or lag too far.
+    fn end_visits(&mut self, now: Time, pacer: &Pacer, cache: &mut SampleCache, out: &mut Outbox) {
+        let waited = now.saturating_sub(mem::replace(&mut self.polled_at, now)).min(LONGEST_TURN);
+        for visit in self.visits.values_mut() {
+            let speed = self.speeds.of(&visit.owner.name);
+            // While the cache is full, it is we who do not read.
+            if visit.awaits_owner() && !cache.backlog_is_full() {
+                visit.owner.lag += waited;
+                speed.awaited += waited;
+            }
+            if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
+                speed.visited += waited;
+            }
+            visit.send_receipts(cache, out);
+        }
+        let ends = |_: &_, visit: &mut Visit| {
+            visit.is_over()
+                || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, &self.plan, pacer)))
+        };
+        for (link, visit) in self.visits.extract_if(.., ends).collect::<Vec<_>>() {
+            out.close(link);
+            self.leave_to_senders(visit.end(), cache);
+        }
+    }
+
+    fn ask(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        pacer: &mut Pacer,
+        cache: &SampleCache,
+        out: &mut Outbox,
+    ) {
+        let mut reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
+        let keeping_up = self.visits.values().filter(|visit| visit.owner.lag < PASSED_OVER_AFTER);
+        let mut open_bytes: u64 = keeping_up.flat_map(Visit::requests).map(|request| request.bytes).sum();
+        let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
+        // Owners take turns, or under a cap some would wait for so long that they hung up.
+        let mut visits: Vec<_> = self.visits.values_mut().collect();
+        visits.sort_by_key(|visit| visit.asked_at);
+        for _ in 0..MAX_OPEN_REQUESTS {
+            for visit in visits.iter_mut().filter(|visit| visit.can_ask()) {
+                if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || cache.backlog_is_full() {
+                    return;
+                }
+                if let Some(request) = visit.ask(most_bytes, reserved_bytes, &self.wanted, cache, out) {
+                    pacer.charge(now, request.bytes);
+                    open_bytes += request.bytes;
+                    reserved_bytes = reserved_bytes.saturating_add(request.room_bytes);
+                    visit.asked_at = now;
+                } else {
+                    self.lacks_room |=
+                        obstacle(&visit.owner, &self.wanted, cache, reserved_bytes) == Some(Obstacle::Room);
+                }
+            }
+        }
+    }
+
+    fn begin_visits(
+        &mut self,
+        now: Time,
+        fetching_bytes: u64,
+        addresses: &BTreeMap<String, String>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
+        let has_turn = |visit: &&Visit| !visit.owner.parts.is_empty() && visit.owner.lag < PASSED_OVER_AFTER;
+        while self.visits.len() < MOST_VISITS
+            && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
+            && let Some(next) = self.next_in_line(now)
+        {
+            if let Some(obstacle) = obstacle(&self.waiting[next], &self.wanted, cache, reserved_bytes) {
+                self.lacks_room |= obstacle == Obstacle::Room;
+                break;
+            }
+            self.visit(now, next, addresses, cache, out);
+        }
+        // Receipts do not wait their turn while room is short, since their owners may be as short of it.
+        while self.lacks_room
+            && self.visits.len() < MOST_VISITS
+            && let Some(next) =
+                self.waiting.iter().position(|it| now >= it.visit_at && !it.receipts.is_empty())
+        {
+            self.visit(now, next, addresses, cache, out);
+        }
+    }
+
+    fn next_in_line(&self, now: Time) -> Option<usize> {
+        let due = self.waiting.iter().enumerate().filter(|(_, owner)| now >= owner.visit_at);
+        Some(due.min_by_key(|(_, owner)| (owner.round < self.first_round, owner.round))?.0)
+    }
+
+    /// Dials the owner at this place in the line, unless it cannot be.
+    fn visit(
+        &mut self,
+        now: Time,
+        place: usize,
+        addresses: &BTreeMap<String, String>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let mut owner = self.waiting.remove(place).expect("the place is in the line");
+        match addresses.get(&owner.name) {
+            _ if owner.is_settled() || owner.lags_too_far(Duration::ZERO) => {
+                self.leave_to_senders(owner, cache);
+            }
+            Some(address) => {
+                let link = out.dial(Role::Worker, address);
+                out.send(link, &ToPeer::Hello { job: self.job, exchange: self.plan.id });
+                self.visits.insert(link, Visit::new(now, owner, link));
+            }
+            None => {
+                owner.put_off(now);
+                self.waiting.push_back(owner);
+            }
+        }
+    }
+
+    /// Whatever the owner has yet to give will be fetched. That includes its later rounds, or reads would wait for
+    /// it anew in each.
+    fn leave_to_senders(&mut self, owner: Owner, cache: &mut SampleCache) {
+        if owner.parts.is_empty() {
+            return;
+        }
+        let name = owner.name;
+        tracing::warn!("worker {name} is gone, slow or out of reach; its samples will come from a sender");
+        let (later, others): (VecDeque<_>, _) =
+            mem::take(&mut self.waiting).into_iter().partition(|it| it.name == name);
+        self.waiting = others;
+        for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
+            cache.stop_awaiting(self.wanted.sample(part.index));
+        }
+    }
+
+    /// A receipt waits for a sync. That is hastened once receipts stand for about half of the free room, by our
+    /// own disk, so that the other half keeps the copying going meanwhile. Or once they take up all connections.
+    fn owners_wait_for_a_sync(&self, fetching_bytes: u64, cache: &SampleCache) -> bool {
+        let mut receipts = self.visits.values().flat_map(|visit| &visit.owner.receipts).peekable();
+        if receipts.peek().is_none() {
+            return false;
+        }
+        let bytes = receipts.map(|receipt| receipt.bytes).fold(fetching_bytes, u64::saturating_add);
+        self.lacks_room
+            || self.visits.len() + OWNERS_AT_ONCE > MOST_VISITS
+            || !cache.plan().has_room_to_spare(bytes.saturating_add(self.reserved_bytes()))
+    }
+}
+
+fn obstacle(
+    owner: &Owner,
+    wanted: &WantedList,
+    cache: &SampleCache,
+    reserved_bytes: u64,
+) -> Option<Obstacle> {
+    owner.parts.front()?.obstacle(wanted, cache, reserved_bytes)
+}
+
+/// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.
+fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
+    let callers = 2 * (OWNERS_AT_ONCE * plan.workers.saturating_sub(1)).clamp(1, MAX_CALLERS) as u64;
+    let bytes_per_second = pacer.bytes_in(Duration::from_secs(1), callers * LEAST_BYTES_PER_SECOND) / callers;
+    ANSWER_MAY_TAKE + Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+}
+
+/// How long an owner with all its places taken may need to pass its whole slice on, at half of its cap.
+fn time_for_a_slice(sizes: &SizeProfile, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
+    let all_bytes = sizes.bytes().saturating_add(LABEL_BYTES * u64::from(sizes.samples()));
+    let bytes_per_second =
+        pacer.bytes_in(Duration::from_secs(1), 2 * MAX_CALLERS as u64 * LEAST_BYTES_PER_SECOND) / 2;
+    Duration::from_secs(all_bytes / plan.owners.max(1) as u64 / bytes_per_second.max(1))
+}

@@ -1,0 +1,137 @@
+//! What is still to be done with one last owner, and how long it is waited for.
+//!
+//! One rule covers an owner that is dead, paused or slow. It *lags* by the time that we wait for it, less
+//! what its answers would have taken at a low rate. Once it lags too far, its samples come from a sender.
+//! An owner that keeps to that rate is never given up, but [senders may help](super::speeds).
+//!
+//! Waiting our turn at an owner with too many callers is no lag, for as long as all of its slice may take.
+
+use std::{collections::VecDeque, time::Duration};
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::SampleId;
+use reshuffle_wire::peer::MAX_REQUEST_SAMPLES;
+
+use super::wanted::{Index, WantedList};
+use crate::{
+    cache::{Mark, SampleCache},
+    tasks::Source,
+};
+
+/// Time for a worker to restart. The release waits for a member anyway, and a former one is most likely gone.
+const MEMBER_MAY_LAG: Duration = ms(8000);
+const FORMER_MEMBER_MAY_LAG: Duration = ms(2000);
+/// The pause after a failed visit doubles between these. An owner is often busy for just a moment.
+const SHORTEST_PAUSE: Duration = ms(10);
+const LONGEST_PAUSE: Duration = ms(250);
+
+pub struct Owner {
+    pub name: String,
+    pub round: usize,
+    /// What has yet to be asked for.
+    pub parts: VecDeque<Part>,
+    /// What it has yet to be told, oldest first.
+    pub receipts: VecDeque<Receipt>,
+    pub lag: Duration,
+    most_lag: Duration,
+    /// The lag that has been forgiven, as it was busy.
+    busy_for: Duration,
+    pause: Duration,
+    pub visit_at: Time,
+}
+
+/// One block's worth of a sample. That a sample has further stripes is learnt from its first.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub index: Index,
+    pub stripe: u32,
+    pub is_last: bool,
+}
+
+/// It may be sent once the cache has synced up to the mark.
+pub struct Receipt {
+    pub mark: Mark,
+    pub samples: Vec<SampleId>,
+    pub bytes: u64,
+}
+
+impl Owner {
+    /// Awaits its missing samples, and adds them to `wanted`. It is owed receipts for those that are held already.
+    pub fn new(source: &Source, wanted: &mut WantedList, cache: &mut SampleCache) -> Self {
+        let (missing, held): (Vec<_>, Vec<_>) =
+            source.samples.iter().partition(|&&it| !cache.plan().holds(it));
+        for &sample in &missing {
+            cache.await_from_peer(sample);
+        }
+        let part = |sample| Part { index: wanted.push(sample), stripe: 0, is_last: true };
+        let receipt = |samples: &[_]| Receipt { mark: cache.mark(), samples: samples.to_vec(), bytes: 0 };
+        Self {
+            name: source.name.clone(),
+            round: source.round,
+            parts: missing.into_iter().map(part).collect(),
+            receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
+            lag: Duration::ZERO,
+            most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
+            busy_for: Duration::ZERO,
+            pause: Duration::ZERO,
+            visit_at: Time::ZERO,
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.parts.is_empty() && self.receipts.is_empty()
+    }
+
+    /// `allowance` is the time for what it has been asked and has yet to answer.
+    pub fn lags_too_far(&self, allowance: Duration) -> bool {
+        self.lag > self.most_lag + allowance
+    }
+
+    /// A visit has ended early, or could not begin.
+    pub fn put_off(&mut self, now: Time) {
+        self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.lag += self.pause;
+        self.visit_at = now + self.pause;
+    }
+
+    /// It has turned us away, which it may do for `most` in all.
+    pub fn wait_for_a_place(&mut self, now: Time, most: Duration) {
+        self.put_off(now);
+        let forgiven = self.lag.min(most.saturating_sub(self.busy_for));
+        self.lag -= forgiven;
+        self.busy_for += forgiven;
+    }
+
+    pub fn has_unbegun_samples(&self) -> bool {
+        self.parts.back().is_some_and(|part| part.stripe == 0)
+    }
+
+    /// Stops awaiting its last samples, about so many `bytes`, and returns them. It gets a receipt all the same, or
+    /// it would keep them, and have no room for its own slice.
+    pub fn give_up_last(
+        &mut self,
+        bytes: u64,
+        wanted: &WantedList,
+        cache: &mut SampleCache,
+    ) -> Vec<SampleId> {
+        let (mut samples, mut given_up_bytes) = (Vec::new(), 0);
+        while given_up_bytes < bytes
+            && samples.len() < MAX_REQUEST_SAMPLES
+            && let Some(part) = self.parts.pop_back_if(|part| part.stripe == 0)
+        {
+            let sample = wanted.sample(part.index);
+            cache.stop_awaiting(sample);
+            given_up_bytes += cache.sizes().bounds(sample).1;
+            samples.push(sample);
+        }
+        self.receipts.push_back(Receipt { mark: cache.mark(), samples: samples.clone(), bytes: 0 });
+        samples
+    }
+
+    /// Puts parts first in line, in this order.
+    pub fn put_first(&mut self, parts: impl DoubleEndedIterator<Item = Part>) {
+        for part in parts.rev() {
+            self.parts.push_front(part);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A worker that copies from a real server under `--peer-rate`, on the test's clock. The one server stands for all owners.
+
+use std::collections::BTreeSet;
+
+use reshuffle_node::Action;
+use reshuffle_plan::{JobSpec, SampleId, SchemeKind, Share, SizeProfile, Stream};
+use reshuffle_wire::{
+    message::{self, LENGTH_BYTES},
+    peer::FromPeer,
+    relay::{FromRelay, ToRelay},
+};
+
+use super::*;
+use crate::{
+    cache::tests::{Rig, disk_with, sample, slice_of},
+    receive::Receiver,
+    serve::PeerServer,
+    tasks::{Done, Source, Task},
+};
+
+const OWNERS: u32 = 4;
+const EXCHANGE: u64 = 1;
+const STEP: Duration = ms(5);
+
+struct Answered {
+    at: Time,
+    link: LinkId,
+    bytes: usize,
+}
+
+/// Each owner has so many samples of one size to give. Fails if the taker turns to a sender for any.
+fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u64>) -> Vec<Answered> {
+    copy_despite(Hindrance::None, each, size, taker_cap, owner_cap)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Hindrance {
+    None,
+    /// Until then, other callers take all of the server's places.
+    BusyUntil(Time),
+    /// Until then, the taker's own cap lets it ask for nothing.
+    IdleUntil(Time),
+}
+
+fn copy_despite(
+    hindrance: Hindrance,
+    each: SampleId,
+    size: usize,
+    taker_cap: Option<u64>,
+    owner_cap: Option<u64>,
+) -> Vec<Answered> {
+    let samples = OWNERS * each;
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(samples, |_| size as u64));
+    let (mut owner, mut server) = (Rig::new(disk_with(0..samples, size), samples, size), PeerServer::new());
+    server.configure(PeerSettings { bits_per_second: owner_cap }, &mut Outbox::default());
+
+    let (mut taker, mut asked) =
+        (Receiver::connected(&mut Rig::wanting(Share::NONE, 1, 1)), Outbox::default());
+    let rig = &mut Rig::wanting(Share { stream: Stream::Exchange, ..slice_of(samples) }, samples, size);
+    // The sender's link has the first id.
+    let sender = asked.dial(Role::Sender, "s0");
+    let source = |nth| Source {
+        name: format!("w{nth}"),
+        round: 0,
+        is_member: true,
+        samples: (nth * each..(nth + 1) * each).collect(),
+    };
+    let (workers, sources) = (OWNERS as usize + 1, (0..OWNERS).map(source).collect());
+    let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, owners: OWNERS as usize, sources });
+    taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
+    taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
+    taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);
+
+    if let (Hindrance::IdleUntil(until), Some(cap)) = (hindrance, taker_cap) {
+        taker.peers.pacer.charge(Time::ZERO, until.as_secs() * cap / 8);
+    }
+
+    let (mut now, mut answers) = (Time::ZERO, Vec::new());
+    while !rig.cache.is_ready() {
+        now += STEP;
+        assert!(now < Time::from_secs(600), "the exchange has stalled");
+        taker.hear(now, &FromRelay::Probed { number: 0 }, rig);
+        taker.turn(now, rig, &mut asked);
+        let (mut served, mut tasks) = (Outbox::default(), Vec::<Task>::new());
+        for action in mem::take(&mut asked.actions) {
+            match action {
+                Action::Send { link, head, .. } if link == sender => {
+                    match message::decode(&head[LENGTH_BYTES..]) {
+                        Ok(ToRelay::AskFingerprints { number, samples }) => {
+                            let fingerprints =
+                                samples.iter().map(|&id| sample(id, size).0.fingerprint()).collect();
+                            taker.hear(now, &FromRelay::Fingerprints { number, fingerprints }, rig);
+                        }
+                        other => assert!(!matches!(other, Ok(ToRelay::Fetch { .. })), "a fetch at {now:?}"),
+                    }
+                }
+                Action::Send { link, .. } if matches!(hindrance, Hindrance::BusyUntil(until) if now < until) =>
+                {
+                    served.send(link, &FromPeer::Busy);
+                }
+                Action::Send { link, head, .. } => {
+                    server.receive(now, link, &head[LENGTH_BYTES..], Some(&spec), None, &mut served)
+                }
+                Action::Close(link) => server.closed(link),
+                _ => {}
+            }
+        }
+        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut tasks, &mut served);
+        for task in tasks {
+            let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
+            server.finish(now, done, &mut served);
+        }
+        for action in served.actions {
+            match action {
+                Action::Send { link, head, tail } => {
+                    let body = [vec![head.slice(LENGTH_BYTES..)], tail.to_vec()].concat().concat();
+                    answers.extend((!tail.is_empty()).then_some(Answered {
+                        at: now,
+                        link,
+                        bytes: body.len(),
+                    }));
+                    taker.peers.receive(now, link, &body.into(), &mut rig.cache, &mut asked);
+                }
+                Action::Close(link) => taker.peers.closed(now, link),
+                _ => {}
+            }
+        }
+        rig.settle();
+    }
+    answers
+}
+
+#[test]
+fn the_cap_is_reached_and_kept_each_way_whatever_the_size_of_a_sample() {
+    // Labels outweigh the first. The last comes in two stripes that are only half full.
+    for (each, size, cap) in [(2000, 20, 400_000), (100, 10_000, 4_000_000), (2, (4 << 20) + 1, 40_000_000)] {
+        for (way, taker_cap, owner_cap) in [("in", Some(cap), None), ("out", None, Some(cap))] {
+            let answers = copy(each, size, taker_cap, owner_cap);
+            let (last, before) = answers.split_last().unwrap();
+            let bits = 8 * before.iter().map(|answer| answer.bytes).sum::<usize>();
+            let share = bits as f64 / (last.at - answers[0].at).as_secs_f64() / cap as f64;
+            assert!((0.95..1.02).contains(&share), "samples of {size} B go {way} at {share:.2} of the cap");
+        }
+    }
+}
+
+/// One that waited for all of another's samples would hang up, and in the end be taken for slow.
+#[test]
+fn owners_are_asked_in_turn() {
+    let links = Vec::from_iter(copy(10, 1000, Some(40_000), None).iter().map(|answer| answer.link));
+    let has_all_owners = |links: &[LinkId]| BTreeSet::from_iter(links).len() == OWNERS as usize;
+    assert!(links.len() == 40 && links.chunks(OWNERS as usize).all(has_all_owners), "{links:?}");
+}
+
+/// Its slice is 1 MB, which takes 20 s at the cap.
+fn copy_from_busy_owners(seconds: u64) {
+    copy_despite(Hindrance::BusyUntil(Time::from_secs(seconds)), 100, 10_000, Some(400_000), None);
+}
+
+#[test]
+fn an_owner_that_is_busy_with_other_callers_is_waited_for() {
+    copy_from_busy_owners(30);
+}
+
+#[test]
+#[should_panic(expected = "a fetch at")]
+fn an_owner_that_is_busy_for_far_longer_than_its_slice_takes_is_given_up() {
+    copy_from_busy_owners(60);
+}
+
+#[test]
+fn an_owner_that_hangs_up_on_an_idle_caller_again_and_again_is_not_given_up() {
+    copy_despite(Hindrance::IdleUntil(Time::from_secs(500)), 10, 1000, Some(400_000), None);
+}

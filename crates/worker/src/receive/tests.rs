@@ -1,0 +1,393 @@
+use std::{collections::BTreeSet, time::Duration};
+
+use reshuffle_node::{Action, LinkId, machine::ms};
+use reshuffle_plan::{Share, Stream};
+use reshuffle_wire::{
+    control::{EarlyStart, LinkSettings, RelayAddress},
+    frame::{BlockId, frames},
+    message::{self, LENGTH_BYTES},
+    pool::Pool,
+    relay::{FetchList, FromRelay, frames_head},
+    repair::SentBlock,
+};
+
+use super::*;
+use crate::cache::tests::{Rig, slice_of};
+
+impl Receiver {
+    pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
+        self.poll_transport(now, || ToRelay::Ping, &rig.cache, out);
+        self.poll(now, Reading::default(), &mut rig.cache, out);
+    }
+
+    /// With one relay, which has answered.
+    pub(super) fn connected(rig: &mut Rig) -> Self {
+        let (mut receiver, out) = (Self::new(), &mut Outbox::default());
+        receiver.transport.set_relays(
+            Time::ZERO,
+            vec![RelayAddress { address: "r0".into(), incarnation: 3 }],
+            out,
+        );
+        receiver.turn(Time::ZERO, rig, out);
+        receiver.hear(Time::ZERO, &FromRelay::Probed { number: 0 }, rig);
+        receiver
+    }
+
+    pub(super) fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
+        let (body, out) = (&message::encode(message)[LENGTH_BYTES..], &mut Outbox::default());
+        self.transport.receive(now, RELAY, body, &mut rig.cache, out);
+    }
+
+    fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
+        self.fetches_while(Reading::default(), now, rig)
+    }
+
+    fn fetches_while(&mut self, reading: Reading, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
+        let mut out = Outbox::default();
+        self.poll_transport(now, || ToRelay::Ping, &rig.cache, &mut out);
+        self.poll(now, reading, &mut rig.cache, &mut out);
+        let fetch = |action: &Action| match action {
+            Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
+                Ok(ToRelay::Fetch { number, wanted }) => Some((number, wanted)),
+                _ => None,
+            },
+            _ => None,
+        };
+        out.actions.iter().filter_map(fetch).collect()
+    }
+}
+
+fn awaiting_sample_0(size: usize) -> Rig {
+    Rig::wanting(Share { stream: Stream::Fill, ..slice_of(1) }, 1, size)
+}
+
+#[test]
+fn a_stripe_that_comes_after_the_streams_end_is_completed() {
+    let rig = &mut Rig::wanting(slice_of(1), 1, 5 << 20);
+    let mut receiver = Receiver::connected(rig);
+    receiver.end_is_announced();
+    rig.deliver(0, 1);
+    let gap = FetchList { samples: vec![0], span: Some(0..5 << 19), is_urgent: false };
+    assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
+    assert!(!rig.cache.is_ready());
+}
+
+#[test]
+fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
+    let rig = &mut awaiting_sample_0(100);
+    let mut receiver = Receiver::connected(rig);
+    rig.accept(&[0], 0);
+    receiver.end_is_announced();
+    receiver.fetches(Time::ZERO, rig);
+    receiver.hear(Time::ZERO, &FromRelay::Probed { number: 1 }, rig);
+    assert!(receiver.fetches(ms(60_000), rig).is_empty() && !receiver.missed_much());
+    rig.settle();
+    assert!(receiver.fetches(ms(60_000), rig).is_empty() && receiver.stream == StreamPhase::Ended);
+}
+
+#[test]
+fn fetches_grow_while_the_round_trip_is_the_limit() {
+    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
+    let (mut receiver, mut now, mut each_round_trip) = (Receiver::connected(rig), Time::ZERO, Vec::new());
+    while each_round_trip.last() != Some(&0) {
+        let fetches = receiver.fetches(now, rig);
+        each_round_trip.push(fetches.iter().map(|(_, wanted)| wanted.samples.len()).sum());
+        now += ms(150);
+        for (number, wanted) in fetches {
+            wanted.samples.into_iter().for_each(|sample| rig.deliver(sample, 0));
+            receiver.hear(now, &FromRelay::Fetched { number }, rig);
+        }
+    }
+    assert_eq!(each_round_trip, [4, 8, 16, 32, 32, 8, 0]);
+}
+
+#[test]
+fn fetches_are_short_until_an_early_start_is_released() {
+    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
+    let (mut receiver, mut now) = (Receiver::connected(rig), Time::ZERO);
+    let (asked, released) = (Some(EarlyStart::Asked), Some(EarlyStart::Released));
+    let each_round_trip = [None, None, None, asked, asked, released, released].map(|early_start| {
+        let fetches = receiver.fetches_while(Reading { early_start, ..Reading::default() }, now, rig);
+        now += ms(150);
+        for &(number, ref wanted) in &fetches {
+            wanted.samples.iter().for_each(|&sample| rig.deliver(sample, 0));
+            receiver.hear(now, &FromRelay::Fetched { number }, rig);
+        }
+        fetches.iter().map(|(_, wanted)| wanted.samples.len()).sum::<usize>()
+    });
+    assert_eq!(each_round_trip, [4, 8, 16, 4, 4, 8, 16]);
+}
+
+/// A worker that has heard all but the first frame of a block.
+struct Asker {
+    receiver: Receiver,
+    rig: Rig,
+    now: Time,
+}
+
+const RELAY: LinkId = LinkId(1);
+const BLOCK: BlockId = BlockId { sender: 1, number: 2 };
+
+impl Asker {
+    fn new() -> Self {
+        let mut rig = awaiting_sample_0(100);
+        let mut asker = Self { receiver: Receiver::connected(&mut rig), rig, now: Time::ZERO };
+        let sent = SentBlock::new(BLOCK, &[5; 10_000], &Pool::default());
+        let (_, tail) = message::decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
+        let last = frames(tail).last().unwrap().unwrap().bytes;
+        asker.hear(&[&frames_head(last.len()), last].concat());
+        assert_eq!(asker.requests_after(Duration::ZERO), 1);
+        asker
+    }
+
+    fn hear(&mut self, message: &[u8]) {
+        let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
+        self.receiver.transport.receive(self.now, RELAY, body, &mut self.rig.cache, out);
+    }
+
+    fn requests_after(&mut self, time: Duration) -> usize {
+        self.now += time;
+        let mut out = Outbox::default();
+        self.receiver.turn(self.now, &mut self.rig, &mut out);
+        let is_request = |action: &&Action| {
+            matches!(action, Action::Send { head, .. }
+                    if matches!(message::decode(&head[LENGTH_BYTES..]), Ok(ToRelay::Repair(_))))
+        };
+        out.actions.iter().filter(is_request).count()
+    }
+
+    fn requests_on(&mut self, message: &FromRelay) -> usize {
+        self.hear(&message::encode(message));
+        self.requests_after(Duration::ZERO)
+    }
+}
+
+#[test]
+fn a_request_for_repair_is_repeated_once_it_is_answered_and_not_before() {
+    let mut asker = Asker::new();
+    for _ in 0..20 {
+        assert_eq!(asker.requests_after(ms(1500)), 0);
+        assert_eq!(asker.requests_on(&FromRelay::Probed { number: 0 }), 0);
+    }
+    assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BlockId { number: 3, ..BLOCK } }), 0);
+    assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BLOCK }), 1);
+    assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: 2 }), 0);
+    assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: BLOCK.sender }), 1);
+}
+
+#[test]
+fn a_block_is_given_up_when_answers_bring_nothing() {
+    let mut asker = Asker::new();
+    let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
+    assert_eq!(repeats, 5);
+    // A probe ends only once no block is being repaired.
+    asker.receiver.transport.probe(Probe::Queued, &mut Outbox::default());
+    asker.requests_on(&FromRelay::Probed { number: 1 });
+    assert!(!asker.receiver.transport.is_probing(Probe::Queued));
+}
+
+const OTHER_RELAY: LinkId = LinkId(2);
+
+/// A worker that awaits sample 0 from the stream, and has heard from two relays.
+struct Listener {
+    receiver: Receiver,
+    rig: Rig,
+    out: Outbox,
+}
+
+impl Listener {
+    fn new() -> Self {
+        let mut listener =
+            Self { receiver: Receiver::new(), rig: awaiting_sample_0(100), out: Outbox::default() };
+        listener.is_told_of(Time::ZERO, &["r0", "r1"]);
+        assert!(listener.hears(RELAY) && listener.hears(OTHER_RELAY));
+        listener.out.actions.clear();
+        listener
+    }
+
+    fn is_told_of(&mut self, now: Time, relays: &[&str]) {
+        let listed = relays.iter().map(|&address| RelayAddress { address: address.into(), incarnation: 3 });
+        self.receiver.transport.set_relays(now, listed.collect(), &mut self.out);
+        self.poll(now);
+    }
+
+    fn poll(&mut self, now: Time) {
+        self.receiver.turn(now, &mut self.rig, &mut self.out);
+    }
+
+    fn hears(&mut self, link: LinkId) -> bool {
+        let body = message::encode(&FromRelay::Probed { number: 0 }).slice(LENGTH_BYTES..);
+        self.receiver.transport.receive(Time::ZERO, link, &body, &mut self.rig.cache, &mut self.out);
+        self.receiver.transport.has(link)
+    }
+
+    fn fetches_through(&self) -> Vec<LinkId> {
+        self.links_told(|it| matches!(it, ToRelay::Fetch { .. }))
+    }
+
+    fn links_told(&self, is_meant: impl Fn(ToRelay) -> bool) -> Vec<LinkId> {
+        let link_of = |action: &Action| match action {
+            Action::Send { link, head, .. } => {
+                message::decode(&head[LENGTH_BYTES..]).is_ok_and(&is_meant).then_some(*link)
+            }
+            _ => None,
+        };
+        self.out.actions.iter().filter_map(link_of).collect()
+    }
+}
+
+#[test]
+fn a_relay_that_is_slow_to_find_a_new_master_is_heard_throughout() {
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    assert!(listener.hears(RELAY));
+    listener.is_told_of(ms(5000), &["r1", "r0"]);
+    listener.poll(ms(60_000));
+    assert!(listener.receiver.transport.is_listening() && listener.out.actions.is_empty());
+}
+
+#[test]
+fn a_relay_that_stays_unlisted_is_not_waited_for_and_in_the_end_is_hung_up_on() {
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    listener.receiver.end_is_announced();
+    listener.poll(ms(0));
+    assert!(matches!(listener.out.actions[..], [Action::Send { link: OTHER_RELAY, .. }]));
+
+    let mut listener = Listener::new();
+    listener.is_told_of(ms(0), &["r1"]);
+    listener.is_told_of(ms(9000), &["r1"]);
+    listener.poll(ms(10_000));
+    listener.poll(ms(60_000));
+    assert!(matches!(listener.out.actions[..], [Action::Close(RELAY)]));
+}
+
+#[test]
+fn a_fetch_through_a_relay_that_is_no_longer_listed_goes_through_another() {
+    let mut listener = Listener::new();
+    listener.rig.cache.end_stream();
+    listener.poll(ms(100));
+    assert_eq!(listener.fetches_through(), [OTHER_RELAY]);
+    listener.is_told_of(ms(100), &["r0"]);
+    listener.poll(ms(200));
+    assert_eq!(listener.fetches_through(), [OTHER_RELAY, RELAY]);
+}
+
+#[test]
+fn a_stream_is_not_over_before_a_relay_that_was_just_dialled_has_had_time_to_answer() {
+    const NEW_RELAY: LinkId = LinkId(3);
+    for (answers, probes) in [(true, 3), (false, 2)] {
+        let mut listener = Listener::new();
+        listener.is_told_of(ms(0), &["r0", "r1", "r2"]);
+        listener.out.actions.clear();
+        listener.receiver.end_is_announced();
+        listener.poll(ms(400));
+        assert!(listener.out.actions.is_empty());
+        assert!(!answers || listener.hears(NEW_RELAY));
+        listener.poll(if answers { ms(400) } else { ms(500) });
+        assert_eq!(listener.links_told(|it| matches!(it, ToRelay::Probe { .. })).len(), probes);
+    }
+}
+
+#[test]
+fn a_listed_relay_that_never_answers_is_named() {
+    let rig = &mut awaiting_sample_0(100);
+    let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+    receiver.transport.closed(Time::ZERO, RELAY);
+    let mut problem_at = |second| {
+        receiver.turn(Time::from_secs(second), rig, out);
+        receiver.transport.problem(Time::from_secs(second))
+    };
+    assert_eq!((1..=20).find_map(&mut problem_at), None);
+    assert!(problem_at(21).is_some_and(|line| line.starts_with("cannot reach the relay at r0")));
+}
+
+#[test]
+fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
+    let (rig, mut senders, out) = (&mut awaiting_sample_0(100), Upstream::new(), &mut Outbox::default());
+    let listed = (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+    senders.set_relays(Time::ZERO, listed.collect(), out);
+    senders.poll(Time::ZERO, || ToRelay::Ping, out);
+    let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
+        let body = &message::encode(&answer)[LENGTH_BYTES..];
+        senders.receive(Time::ZERO, link, body, &mut rig.cache, &mut Outbox::default());
+    };
+    for link in [1, 2] {
+        tell(&mut senders, LinkId(link), FromRelay::Probed { number: 0 });
+    }
+    let asked = [(); 3].map(|()| {
+        let number = senders.ask_fingerprints(vec![0], out);
+        let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was asked") };
+        tell(&mut senders, link, FromRelay::Fingerprints { number, fingerprints: Vec::new() });
+        link.0
+    });
+    assert_eq!(asked, [1, 2, 1]);
+}
+
+#[test]
+fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
+    let rig = &mut awaiting_sample_0(100);
+    let is_asked_first = |worker: &usize| {
+        let (mut relays, out) = (Upstream::new(), &mut Outbox::default());
+        relays.configure(&Default::default(), &format!("w{worker}"), out);
+        let listed =
+            (0..2).map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
+        relays.set_relays(Time::ZERO, listed.collect(), out);
+        relays.poll(Time::ZERO, || ToRelay::Ping, out);
+        for link in [1, 2] {
+            let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
+            relays.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+        }
+        relays.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+        matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
+    };
+    assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
+}
+
+/// The worker may hear of the early start before the fetch's end, or after it.
+#[test]
+fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
+    let rig = &mut awaiting_sample_0(100);
+    for (early_start_at, senders_asked) in [(None, 1), (Some(0), 2), (Some(1), 2)] {
+        let (mut senders, out) = (Upstream::new(), &mut Outbox::default());
+        senders.configure(&LinkSettings { peers: Some(Default::default()), ..Default::default() }, "w0", out);
+        let listed =
+            (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+        senders.set_relays(Time::ZERO, listed.collect(), out);
+        let mut hear = |senders: &mut Upstream, message: FromRelay, out: &mut Outbox| {
+            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+            for link in [1, 2] {
+                let body = &message::encode(&message)[LENGTH_BYTES..];
+                senders.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+            }
+            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+        };
+        let fetch = |senders: &mut Upstream, out: &mut Outbox| {
+            senders.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+            let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
+            link
+        };
+        hear(&mut senders, FromRelay::Probed { number: 0 }, out);
+        fetch(&mut senders, out);
+        senders.set_early_start(early_start_at.filter(|&at| at == 0).map(|_| EarlyStart::Asked));
+        hear(&mut senders, FromRelay::Fetched { number: 1 }, out);
+        senders.set_early_start(early_start_at.map(|_| EarlyStart::Asked));
+        let asked = BTreeSet::from([(); 4].map(|()| fetch(&mut senders, out)));
+        assert_eq!(asked.len(), senders_asked, "{early_start_at:?}");
+    }
+}
+
+#[test]
+fn a_block_that_has_begun_to_arrive_is_waited_for_longer_but_not_for_ever() {
+    let seconds_to_hang_up = |arrived_bytes| {
+        let rig = &mut Rig::wanting(slice_of(1), 1, 100);
+        let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+        receiver.transport.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
+        receiver.turn(Time::ZERO, rig, out);
+        (1..60).find(|&second| {
+            receiver.turn(Time::from_secs(second), rig, out);
+            out.actions.contains(&Action::Close(RELAY))
+        })
+    };
+    assert_eq!([100, 20_000].map(seconds_to_hang_up), [Some(5), Some(20)]);
+}

@@ -1,0 +1,399 @@
+//! A worker's side of the shared link: connections to the relays, blocks put together from frames, and requests for lost frames.
+//!
+//! This is all that a worker knows of how blocks travel. A transport gives whole blocks to the cache, carries
+//! fetches, and says when a fetch or a probe has *ended*: all that it will ever bring has been given to the cache.
+//!
+//! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
+//! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
+//!
+//! Under multicast the links go to the senders, which answer as relays do. They only announce the stream's blocks,
+//! whose frames come by way of `multicast`. Under peers they go to the senders too, and also bring fingerprints.
+
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_node::{LinkId, Outbox, Time, fruitless::Fruitless, machine::ms, relay_links::RelayLinks};
+use reshuffle_plan::{Fingerprint, SampleId};
+use reshuffle_wire::{
+    access::Role,
+    control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
+    frame::{BlockId, frames},
+    message::{self, DecodeError, Malformed},
+    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
+    repair::Assembler,
+};
+
+use super::multicast::{DatagramStream, GroupMember};
+use crate::cache::SampleCache;
+
+const SAY_BUSY_EVERY: Duration = ms(200);
+const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
+
+/// All requests share one series of numbers.
+pub type RequestId = u64;
+
+/// How much of the stream a probe waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Probe {
+    /// What has crossed the link.
+    Crossed,
+    /// Also what waits for the link. That takes until the stream pauses or ends.
+    Queued,
+}
+
+pub struct Upstream {
+    links: RelayLinks<Connection>,
+    last_request: RequestId,
+    early_start: Option<EarlyStart>,
+    ended_on_purpose_up_to: RequestId,
+    /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
+    first_turn: usize,
+    /// Present under multicast.
+    member: Option<GroupMember>,
+    kind: TransportKind,
+    say_busy_at: Time,
+    /// Until then a relay that is off the list may only have yet to find a new master.
+    list_is_whole_at: Time,
+}
+
+/// What is kept for each link to a relay.
+#[derive(Default)]
+struct Connection {
+    assembler: Assembler,
+    /// Present once a sender has given its key.
+    datagrams: Option<DatagramStream>,
+    consumed_bytes: u64,
+    acked_bytes: u64,
+    /// One of each kind.
+    probes: [Option<Request>; 2],
+    fetches: Vec<Request>,
+    /// As `consumed_bytes` was when there last were none.
+    consumed_before_fetches: u64,
+    fruitless: Fruitless,
+    /// The last request for fingerprints, with its answer once that has come.
+    fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    id: RequestId,
+    answered_at: Option<Time>,
+}
+
+impl Request {
+    /// Blocks that were begun before the answer may still be completed by repair.
+    fn has_ended(self, assembler: &Assembler, datagrams: Option<&DatagramStream>) -> bool {
+        self.answered_at.is_some_and(|at| {
+            !assembler.is_repairing_since(at) && datagrams.is_none_or(|it| !it.is_repairing_since(at))
+        })
+    }
+}
+
+impl Upstream {
+    pub fn new() -> Self {
+        Self {
+            links: RelayLinks::new(),
+            last_request: 0,
+            early_start: None,
+            ended_on_purpose_up_to: 0,
+            first_turn: 0,
+            member: None,
+            kind: TransportKind::Relays,
+            say_busy_at: Time::ZERO,
+            list_is_whole_at: Time::ZERO,
+        }
+    }
+
+    /// Takes a master's word on how the stream travels.
+    pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
+        self.first_turn = address_of(worker) as usize;
+        if self.kind != link.transport() {
+            if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
+                out.close(socket);
+            }
+            self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
+            self.kind = link.transport();
+            self.links.start_over(if link.uses_relays() { Role::Relay } else { Role::Sender }, out);
+        }
+        if let Some(member) = &mut self.member {
+            member.set_loss(&link.loss);
+        }
+    }
+
+    /// Datagrams cannot be held back, so this link is read even while the cache is full.
+    pub fn is_multicast(&self, link: LinkId) -> bool {
+        self.member.as_ref().is_some_and(|member| member.link() == Some(link))
+    }
+
+    pub fn receive_multicast(&mut self, now: Time, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        let Some(member) = self.member.as_mut() else { return };
+        if !member.has_joined() {
+            return member.receive_report(now, &body, out);
+        }
+        if member.forgery.ignores_datagrams() {
+            return;
+        }
+        let mut datagram = Vec::from(body);
+        for stream in self.links.states().filter_map(|connection| connection.datagrams.as_mut()) {
+            if let Ok(frame) = stream.open(&mut datagram) {
+                if let Some(frame) = frame.filter(|_| !member.loses_next()) {
+                    stream.accept_multicast(now, frame, cache);
+                }
+                return;
+            }
+        }
+    }
+
+    pub fn problem(&self, now: Time) -> Option<String> {
+        self.links.problem(now)
+    }
+
+    pub fn unicast_cause(&self) -> Option<String> {
+        let member = self.member.as_ref()?;
+        member.forgery.problem().or_else(|| member.reach.problem())
+    }
+
+    pub fn set_early_start(&mut self, early_start: Option<EarlyStart>) {
+        if let Some(member) = &mut self.member {
+            member.forgery.starts_early = early_start.is_some();
+        }
+        // Senders end all fetches as an early start is asked for, which says nothing against them. To pass them
+        // over would pile the first reads up at one.
+        if mem::replace(&mut self.early_start, early_start) != early_start && early_start.is_some() {
+            self.ended_on_purpose_up_to = self.last_request;
+            self.links.states().for_each(|connection| connection.fruitless = Fruitless::default());
+        }
+    }
+
+    /// When a request for lost datagrams may be due.
+    pub fn due_at(&mut self) -> Option<Time> {
+        self.links.confirmed().filter_map(|link| link.state.datagrams.as_ref()?.due_at()).min()
+    }
+
+    /// A new master lists relays one by one, as they find it. Meanwhile they go on with our fetches, and to ask
+    /// another would have those samples sent twice.
+    pub fn expect_new_list(&mut self, now: Time) {
+        self.list_is_whole_at = now + RELAYS_FIND_A_MASTER_WITHIN;
+    }
+
+    pub fn set_relays(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
+        self.links.list_and_overhear(now, relays, out);
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.links.has(link)
+    }
+
+    pub fn closed(&mut self, now: Time, link: LinkId) {
+        self.links.closed(now, link);
+    }
+
+    /// Whether every relay knows us, so that nothing addressed to us is missed.
+    pub fn is_listening(&self) -> bool {
+        self.links.all_confirmed() && !self.member.as_ref().is_some_and(GroupMember::is_joining)
+    }
+
+    /// Whether a relay is likely to answer our hello soon. The stream may be queued right behind that.
+    pub fn is_connecting(&self, now: Time) -> bool {
+        self.links.is_greeting(now)
+    }
+
+    /// Asks every relay to say when so much of the stream has arrived here.
+    pub fn probe(&mut self, extent: Probe, out: &mut Outbox) {
+        self.last_request += 1;
+        let (number, awaits_stream) = (self.last_request, extent == Probe::Queued);
+        for link in self.links.confirmed() {
+            link.state.probes[extent as usize] = Some(Request { id: number, answered_at: None });
+            out.send(link.id, &ToRelay::Probe { number, awaits_stream });
+        }
+    }
+
+    pub fn is_probing(&mut self, extent: Probe) -> bool {
+        self.links.confirmed().any(|link| link.state.probes[extent as usize].is_some())
+    }
+
+    pub fn can_fetch(&mut self) -> bool {
+        self.links.confirmed().next().is_some()
+    }
+
+    /// Asks the relays in turn, passing over those that owe us more answers, so that fetches do not pile up at a
+    /// slow one. There must be one: see [`Self::can_fetch`].
+    pub fn fetch(&mut self, wanted: FetchList, out: &mut Outbox) -> RequestId {
+        self.last_request += 1;
+        let (id, relays) = (self.last_request, self.links.confirmed().count());
+        let mut links: Vec<_> = self.links.confirmed().collect();
+        links.rotate_left((self.first_turn + id as usize) % relays);
+        let rank = |link: &Connection| (link.fruitless.rank(id), link.fetches.len());
+        let link = links.into_iter().min_by_key(|link| rank(&link.state)).expect("there is a relay");
+        if link.state.fetches.is_empty() {
+            link.state.consumed_before_fetches = link.state.consumed_bytes;
+        }
+        link.state.fetches.push(Request { id, answered_at: None });
+        out.send(link.id, &ToRelay::Fetch { number: id, wanted });
+        id
+    }
+
+    /// There must be a sender: see [`Self::can_fetch`]. The first sample picks it, so that all get equally many.
+    pub fn ask_fingerprints(&mut self, samples: Vec<SampleId>, out: &mut Outbox) -> RequestId {
+        self.last_request += 1;
+        let (id, senders) = (self.last_request, self.links.confirmed().count());
+        let mut links: Vec<_> = self.links.confirmed().collect();
+        links.rotate_left(samples[0] as usize % senders);
+        let link = links.into_iter().min_by_key(|it| it.state.fruitless.rank(id)).expect("there is a sender");
+        link.state.fingerprints = Some((id, None));
+        out.send(link.id, &ToRelay::AskFingerprints { number: id, samples });
+        id
+    }
+
+    /// Absent while the answer may still come. It is empty if its sender has gone.
+    pub fn take_fingerprints(&mut self, id: RequestId) -> Option<Vec<Fingerprint>> {
+        let mut requests = self.links.confirmed().filter_map(|link| link.state.fingerprints.as_mut());
+        requests
+            .find(|(asked, _)| *asked == id)
+            .map_or(Some(Vec::new()), |(_, answer)| answer.as_mut().map(mem::take))
+    }
+
+    /// `Consumed` only paces the relay. It says nothing of what is on the disk.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: &[u8],
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        let Some(connection) = self.links.heard(now, link) else { return };
+        if let Err(error) = connection.receive(now, body, self.member.as_mut(), cache) {
+            tracing::warn!(%error, "hung up on a relay");
+            out.close(link);
+            self.links.closed(now, link);
+        } else if connection.consumed_bytes >= connection.acked_bytes + ACK_BYTES {
+            connection.acked_bytes = connection.consumed_bytes;
+            out.send(link, &ToRelay::Consumed { bytes: connection.consumed_bytes });
+        }
+    }
+
+    /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
+    pub fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        let Some(connection) = self.links.heard_part(now, link, bytes) else { return };
+        let bytes = connection.consumed_bytes + bytes as u64;
+        if bytes > connection.acked_bytes {
+            connection.acked_bytes = bytes;
+            out.send(link, &ToRelay::Consumed { bytes });
+        }
+    }
+
+    /// Call it at every poll while the worker does not read from the relays. It asks them to wait rather than
+    /// drop, and their silence meanwhile says nothing about them.
+    pub fn hold_back(&mut self, now: Time, out: &mut Outbox) {
+        if now < self.say_busy_at {
+            return;
+        }
+        self.say_busy_at = now + SAY_BUSY_EVERY;
+        for link in self.links.confirmed().map(|link| link.id).collect::<Vec<_>>() {
+            self.links.heard(now, link);
+            out.send(link, &ToRelay::DiskIsBusy);
+        }
+    }
+
+    /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
+    pub fn poll(&mut self, now: Time, hello: impl Fn() -> ToRelay, out: &mut Outbox) -> Vec<RequestId> {
+        if let Some(member) = &mut self.member {
+            member.join_if_due(now, out);
+        }
+        self.links.poll(now, out, hello, |it| {
+            it.probes.iter().any(Option::is_some)
+                || !it.fetches.is_empty()
+                || matches!(it.fingerprints, Some((_, None)))
+        });
+        let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
+        if now >= self.list_is_whole_at {
+            ended.extend(self.links.overheard().flat_map(|it| it.fetches.drain(..)));
+        }
+        for link in self.links.confirmed() {
+            let Connection { assembler, datagrams, fetches, probes, .. } = &mut link.state;
+            let mut requests = assembler.requests();
+            if let (Some(stream), Some(member)) = (datagrams.as_mut(), &mut self.member) {
+                requests.extend(stream.poll(now, &mut member.reach));
+            }
+            for request in requests {
+                out.send(link.id, &ToRelay::Repair(request));
+            }
+            let ended_before = ended.len();
+            ended.extend(fetches.extract_if(.., |fetch| fetch.has_ended(assembler, None)));
+            for probe in probes {
+                probe.take_if(|probe| probe.has_ended(assembler, datagrams.as_ref()));
+            }
+            // A relay does this for its senders.
+            let has_brought_nothing = link.state.consumed_bytes == link.state.consumed_before_fetches;
+            let has_failed = ended[ended_before..].iter().any(|it| it.id > self.ended_on_purpose_up_to);
+            if has_failed && has_brought_nothing && self.kind != TransportKind::Relays {
+                link.state.fruitless = Fruitless::at(self.last_request);
+            }
+        }
+        ended.into_iter().map(|fetch| fetch.id).collect()
+    }
+}
+
+impl Connection {
+    fn receive(
+        &mut self,
+        now: Time,
+        body: &[u8],
+        member: Option<&mut GroupMember>,
+        cache: &mut SampleCache,
+    ) -> Result<(), DecodeError> {
+        match message::decode_head(body)? {
+            (FromRelay::Frames, tail) => {
+                self.consumed_bytes += body.len() as u64;
+                for frame in frames(tail) {
+                    let frame = frame?;
+                    if let Some(stream) =
+                        self.datagrams.as_mut().filter(|_| frame.sharding.is_for_datagrams())
+                    {
+                        stream.accept(now, frame, cache);
+                    } else if let Some(block) = self.assembler.accept(now, frame, cache.buffers()) {
+                        cache.accept(block)?;
+                    }
+                }
+            }
+            (FromRelay::Key { sender, key, mtu }, _) => {
+                self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu));
+            }
+            (FromRelay::Announced(blocks), _) => {
+                let (stream, member) =
+                    self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;
+                for announcement in blocks {
+                    member.forgery.count_block(cache.spoilt_blocks());
+                    self.consumed_bytes += u64::from(announcement.block_bytes);
+                    stream.announced(now, announcement, cache)?;
+                }
+            }
+            (FromRelay::Repaired { block }, _) => {
+                self.assembler.answered(block..=block);
+                if let Some(stream) = &mut self.datagrams {
+                    stream.answered(now, block.number);
+                }
+            }
+            (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
+            (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probes.iter_mut().flatten()),
+            (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
+            (FromRelay::Fingerprints { number, fingerprints }, _) => {
+                if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
+                    if fingerprints.is_empty() {
+                        self.fruitless = Fruitless::at(number);
+                    }
+                    *answer = Some(fingerprints);
+                }
+            }
+            _ => return Err(Malformed("message from a relay").into()),
+        }
+        Ok(())
+    }
+}
+
+fn mark_answered<'a>(now: Time, id: RequestId, requests: impl IntoIterator<Item = &'a mut Request>) {
+    if let Some(request) = requests.into_iter().find(|request| request.id == id) {
+        request.answered_at = Some(now);
+    }
+}

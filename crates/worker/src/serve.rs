@@ -1,0 +1,226 @@
+//! Serving samples to the workers that own them next, under `--transport peers`.
+//!
+//! A caller gets whatever it names that is on the disk. Nothing here waits for room or for another worker, so an
+//! exchange cannot deadlock over its servers.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use reshuffle_node::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
+use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_wire::{
+    block::MAX_PAYLOAD_BYTES,
+    message::{self, DecodeError, Malformed},
+    peer::{ExchangeId, FromPeer, MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
+    pool::Pool,
+};
+
+use super::{
+    cache::SampleCache,
+    tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
+};
+
+/// A caller that has no use for its place for this long loses it. If it lives, it dials again.
+pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
+const IDLE_BUFFER_BYTES: usize = 8 << 20;
+
+pub struct PeerServer {
+    /// Absent until a master has named this transport.
+    listener: Option<Listener>,
+    callers: BTreeMap<LinkId, Caller>,
+    /// The exchange that the cache is planned for.
+    exchange: Option<ExchangeId>,
+    reads: usize,
+    /// A step of a move has run since the last reads began.
+    has_turn: bool,
+    pacer: Pacer,
+    buffers: Pool,
+}
+
+struct Caller {
+    exchange: ExchangeId,
+    is_welcomed: bool,
+    /// Samples, and their stripe. One is read at a time, so that the answers are in order.
+    requests: VecDeque<(Vec<SampleId>, u32)>,
+    /// What the pacer was charged for the read under way, if there is one.
+    reading_bytes: Option<u64>,
+    /// When it last began a request, or was answered. Whoever has waited longest is served first.
+    active_at: Time,
+}
+
+impl PeerServer {
+    pub fn new() -> Self {
+        let (callers, pacer, buffers) = (BTreeMap::new(), Pacer::default(), Pool::keeping(IDLE_BUFFER_BYTES));
+        Self { listener: None, callers, exchange: None, reads: 0, has_turn: false, pacer, buffers }
+    }
+
+    /// Takes a master's word on how samples travel.
+    pub fn configure(&mut self, settings: PeerSettings, out: &mut Outbox) {
+        self.listener.get_or_insert_with(|| Listener::open(out));
+        self.pacer.bits_per_second = settings.bits_per_second;
+    }
+
+    pub fn address(&self) -> Option<String> {
+        self.listener.as_ref()?.address().cloned()
+    }
+
+    /// The listener, if this is its link.
+    pub fn listener_on(&mut self, link: LinkId) -> Option<&mut Listener> {
+        self.listener.as_mut().filter(|listener| listener.is(link))
+    }
+
+    /// Takes a message from a caller, which must belong to `job`.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: &[u8],
+        job: Option<&JobSpec>,
+        cache: Option<&mut SampleCache>,
+        out: &mut Outbox,
+    ) {
+        let heard = message::decode(body).and_then(|message| match message {
+            ToPeer::Hello { job: theirs, exchange }
+                if Some(theirs) == job.map(JobSpec::id) && !self.callers.contains_key(&link) =>
+            {
+                self.admit(now, link, exchange, out);
+                Ok(())
+            }
+            request => self.take_request(now, link, request, cache).map_err(DecodeError::from),
+        });
+        if let Err(error) = heard {
+            tracing::debug!(%error, "hung up on a peer");
+            out.close(link);
+            self.closed(link);
+        }
+    }
+
+    fn admit(&mut self, now: Time, link: LinkId, exchange: ExchangeId, out: &mut Outbox) {
+        if self.callers.len() >= MAX_CALLERS {
+            out.send(link, &FromPeer::Busy);
+            return out.close(link);
+        }
+        let requests = VecDeque::new();
+        self.callers.insert(
+            link,
+            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
+        );
+    }
+
+    fn take_request(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        request: ToPeer,
+        cache: Option<&mut SampleCache>,
+    ) -> Result<(), Malformed> {
+        let caller =
+            self.callers.get_mut(&link).filter(|caller| caller.is_welcomed).ok_or(Malformed("hello"))?;
+        match request {
+            ToPeer::Send { samples, stripe } if caller.requests.len() < MAX_OPEN_REQUESTS => {
+                if caller.requests.is_empty() {
+                    caller.active_at = now;
+                }
+                caller.requests.push_back((samples, stripe));
+            }
+            ToPeer::Receipt(samples) => {
+                // Under another plan they may be owed to somebody else.
+                if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
+                    for sample in samples {
+                        cache.hand_over(sample);
+                    }
+                }
+            }
+            _ => return Err(Malformed("message from a peer")),
+        }
+        Ok(())
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        self.callers.remove(&link);
+    }
+
+    pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
+        self.reads -= 1;
+        if let Some(caller) = self.callers.get_mut(&served.caller) {
+            let bytes = (served.head.len() + served.blocks.len()) as u64;
+            self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), bytes);
+            caller.active_at = now;
+            out.send_parts(served.caller, served.head, [served.blocks]);
+        }
+    }
+
+    /// Welcomes the callers of this `exchange`, and begins their reads. Returns when to be polled again, if
+    /// nothing happens before.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        exchange: Option<ExchangeId>,
+        cache: &mut SampleCache,
+        pool: &mut dyn DiskPool,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        self.exchange = exchange;
+        self.callers.retain(|&link, caller| {
+            if !caller.is_welcomed && Some(caller.exchange) == exchange {
+                (caller.is_welcomed, caller.active_at) = (true, now);
+                out.send(link, &FromPeer::Welcome { needs_receipts: cache.plan().needs_receipts() });
+            }
+            let stays = caller.reading_bytes.is_some()
+                || !caller.requests.is_empty()
+                || now < caller.active_at + IDLE_CALLER_STAYS;
+            if !stays {
+                out.close(link);
+            }
+            stays
+        });
+        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, pool)).flatten();
+        cache.set_is_being_read(self.reads > 0);
+        due_at
+    }
+
+    /// Reads take turns with the steps of a move, which would pull samples from under them. A long move would
+    /// otherwise send every caller to the senders.
+    fn may_read(&mut self, cache: &SampleCache) -> bool {
+        if cache.is_moving() && cache.store().is_writing() {
+            self.has_turn = true;
+            return false;
+        }
+        mem::take(&mut self.has_turn) || !cache.is_moving()
+    }
+
+    fn begin_reads(&mut self, now: Time, cache: &SampleCache, pool: &mut dyn DiskPool) -> Option<Time> {
+        while self.reads < MOST_SERVES {
+            let waiting = self
+                .callers
+                .iter_mut()
+                .filter(|(_, it)| it.reading_bytes.is_none() && !it.requests.is_empty());
+            let (&link, caller) = waiting.min_by_key(|(_, caller)| caller.active_at)?;
+            if now < self.pacer.free_at() {
+                return Some(self.pacer.free_at());
+            }
+            let (mut samples, stripe) = caller.requests.pop_front()?;
+            let bytes = keep_within_a_request(&mut samples, cache);
+            (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
+            self.pacer.charge(now, bytes);
+            let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
+            pool.submit(Task::Serve(ServeTask { caller: link, labels, stripe, buffers }));
+        }
+        None
+    }
+}
+
+/// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
+fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
+    let mut bytes = 0;
+    samples.retain(|&sample| {
+        let with_it = bytes + cache.store().size_of(sample).unwrap_or(0).min(MAX_PAYLOAD_BYTES);
+        let fits = bytes == 0 || with_it <= MAX_REQUEST_BYTES;
+        bytes = if fits { with_it } else { bytes };
+        fits
+    });
+    bytes
+}

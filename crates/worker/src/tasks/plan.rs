@@ -1,0 +1,235 @@
+//! Working out this worker's part in an epoch from the seed. Late in a job a new planner takes seconds for that.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use reshuffle_node::Memory;
+use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
+use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
+use twox_hash::XxHash3_64;
+
+/// All that a plan depends on. A new master that sets the same target again disturbs nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Target {
+    pub release: Option<Release>,
+    /// The release whose slice trainers may read: that one, unless they have yet to leave an earlier.
+    pub readable: Option<Release>,
+    pub members: Membership,
+    pub goal: Option<(Portion, Stream)>,
+    /// The goal is the release, which was made early.
+    pub is_filling: bool,
+    /// The release that an exchange copies from: the last, or while that is filling, the one before. A worker that
+    /// has restarted since does not know that one, and fetches.
+    pub origin: Option<Release>,
+}
+
+/// What makes the next plan quick.
+#[derive(Default)]
+pub struct Planner {
+    /// The scheme of the last membership that was planned for. It remembers where it was.
+    scheme: Option<(Membership, Box<dyn Scheme>)>,
+    /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
+    rest: Option<(Portion, Membership, SlicePlan)>,
+}
+
+pub struct PlanTask {
+    pub spec: JobSpec,
+    pub worker: String,
+    pub memory: Memory,
+    pub target: Target,
+    pub planner: Planner,
+    /// This worker's slice of the readable release, if that has been worked out before.
+    pub released: Option<SlicePlan>,
+}
+
+pub struct PlanOutcome {
+    pub planner: Planner,
+    pub plan: EpochPlan,
+}
+
+pub struct EpochPlan {
+    /// This worker's slice of the release. Absent if it has none.
+    pub released: Option<SlicePlan>,
+    /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
+    pub share: Result<Share, String>,
+    /// The samples of the coming slice that are not in the released one. If it is the released one, all of
+    /// them, in training order.
+    pub newcomers: Vec<SampleId>,
+    /// Present if workers pass samples on to reach the goal.
+    pub exchange: Option<ExchangePlan>,
+    /// Under the release's membership, and under the target's if that is another.
+    pub validation: Vec<ValidationPart>,
+}
+
+/// This worker's part of the validation split under one membership.
+#[derive(Clone)]
+pub struct ValidationPart {
+    pub members: Membership,
+    /// In reading order.
+    pub samples: Arc<[SampleId]>,
+}
+
+pub struct ExchangePlan {
+    pub id: ExchangeId,
+    /// How many take part.
+    pub workers: usize,
+    /// How many had the last slices.
+    pub owners: usize,
+    /// In the order in which to visit them.
+    pub sources: Vec<Source>,
+}
+
+impl ExchangePlan {
+    /// After an early release all owners are visited so many times, each time for the next part of the slice.
+    pub const ROUNDS: usize = 16;
+
+    pub fn round_of(position: usize, slice_samples: usize) -> usize {
+        position * Self::ROUNDS / slice_samples.max(position + 1)
+    }
+}
+
+/// Another worker, and the samples of its last slice that are in our coming one, or in one round of that.
+pub struct Source {
+    pub name: String,
+    pub round: usize,
+    /// If not, it may be gone for good.
+    pub is_member: bool,
+    pub samples: Vec<SampleId>,
+}
+
+#[derive(Clone)]
+pub struct SlicePlan {
+    /// In training order.
+    pub samples: Arc<[SampleId]>,
+    /// Present if the slice is part of the rest of an epoch.
+    pub rest: Option<RestHeader>,
+}
+
+impl PlanTask {
+    pub fn run(mut self) -> PlanOutcome {
+        let released = self.released.take().or_else(|| self.released_slice());
+        let mut share = self.share();
+        let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
+        let newcomers = if self.target.is_filling {
+            ours
+        } else {
+            ours.sort_unstable();
+            share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
+        };
+        let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
+        let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
+        PlanOutcome { planner: self.planner, plan }
+    }
+
+    fn validation(&self) -> Vec<ValidationPart> {
+        let Target { release, members, .. } = &self.target;
+        let released = release.as_ref().map(|release| &release.members).filter(|&it| it != members);
+        let part = |members: &Membership| ValidationPart {
+            samples: reshuffle_plan::validation_part(&self.spec.sizes, members, &self.worker).into(),
+            members: members.clone(),
+        };
+        released.into_iter().chain([members]).map(part).collect()
+    }
+
+    /// Each worker begins with the next one in the membership, and goes round. So all are visited by equally many
+    /// at a time, and each gives samples away about as fast as it gets them.
+    ///
+    /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
+    fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
+        let Target {
+            origin: Some(release),
+            members,
+            goal: Some((portion, Stream::Exchange)),
+            is_filling,
+            ..
+        } = &self.target
+        else {
+            return None;
+        };
+        let scheme = self.planner.scheme_for(&self.spec, &release.members);
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        let owners = scheme.owners(release.epoch, newcomers);
+        for (position, (&sample, owner)) in newcomers.iter().zip(owners).enumerate() {
+            let round = if *is_filling { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
+            by_owner.entry((round, owner)).or_default().push(sample);
+        }
+        if let Some(us) = release.members.index_of(&self.worker) {
+            by_owner.retain(|&(_, owner), _| owner != us);
+            share.owed = scheme.slice(release.epoch, us);
+        }
+        let source = |((round, owner), samples): ((_, u32), _)| {
+            let name = release.members.names()[owner as usize].clone();
+            Source { is_member: members.contains(&name), name, round, samples }
+        };
+        let mut sources: Vec<_> = by_owner.into_iter().map(source).collect();
+        // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
+        sources.retain(|source| source.is_member || portion.checkpoint.is_none());
+        sources.sort_by_key(|source| (source.round, source.name < self.worker));
+        let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
+        let (workers, owners) = (members.names().len(), release.members.names().len());
+        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), workers, owners, sources })
+    }
+
+    fn released_slice(&mut self) -> Option<SlicePlan> {
+        let release @ Release { epoch, members, .. } = self.target.readable.as_ref()?;
+        let worker = members.index_of(&self.worker)?;
+        self.check_memory(members, Stream::Step).ok()?;
+        self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
+            let scheme = self.planner.scheme_for(&self.spec, members);
+            let samples = reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into();
+            Some(SlicePlan { samples, rest: None })
+        })
+    }
+
+    fn share(&mut self) -> Result<Share, String> {
+        let Target { release, members, goal, .. } = &self.target;
+        if let Some(release) = release {
+            self.check_memory(&release.members, Stream::Step)?;
+        }
+        let (Some((portion, stream)), Some(worker)) = (goal, members.index_of(&self.worker)) else {
+            return Ok(Share::NONE);
+        };
+        self.check_memory(members, *stream)?;
+        if let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker) {
+            return Ok(Share::of_rest(*stream, &slice.samples));
+        }
+        let scheme = self.planner.scheme_for(&self.spec, members);
+        Ok(Share::new(scheme, *stream, portion.epoch, worker, self.spec.sizes.samples()))
+    }
+
+    fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {
+        let needed_bytes = self.spec.worker_memory_bytes(members.count(), stream);
+        if members.contains(&self.worker) { self.memory.admit(needed_bytes) } else { Ok(()) }
+    }
+}
+
+impl Planner {
+    fn scheme_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Scheme {
+        self.scheme.take_if(|(built_for, _)| built_for != members);
+        &mut *self.scheme.get_or_insert_with(|| (members.clone(), reshuffle_plan::scheme(spec, members))).1
+    }
+
+    /// Absent if the portion is a whole epoch.
+    fn slice_of_rest(
+        &mut self,
+        spec: &JobSpec,
+        portion: &Portion,
+        members: &Membership,
+        worker: WorkerIx,
+    ) -> Option<SlicePlan> {
+        let checkpoint = portion.checkpoint.clone()?;
+        self.rest.take_if(|(of, among, _)| (&*of, &*among) != (portion, members));
+        let (.., slice) = self.rest.get_or_insert_with(|| {
+            // Its tables may take half of the memory, and those of the epoch's first members are needed now.
+            self.scheme = None;
+            let mut rest = Rest::new(spec, portion.epoch, &checkpoint, members);
+            let header =
+                RestHeader { checkpoint, samples: rest.samples(), is_padding: rest.is_padding(worker) };
+            (
+                portion.clone(),
+                members.clone(),
+                SlicePlan { samples: rest.slice(worker).into(), rest: Some(header) },
+            )
+        });
+        Some(slice.clone())
+    }
+}

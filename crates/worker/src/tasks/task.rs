@@ -1,0 +1,127 @@
+//! Every kind of task, how each ends, and the pool that runs them.
+
+use std::{collections::VecDeque, io};
+
+use reshuffle_plan::JobId;
+use reshuffle_store::{
+    Disk, Header, OpenError, ReadErrors, Store,
+    tasks::{
+        CheckTask, Checked, GrowTask, Grown, ListTask, Listed, ShrinkTask, Shrunk, SyncTask, Synced,
+        WriteTask, Written,
+    },
+};
+use reshuffle_wire::local::Lease;
+
+use super::{
+    decode::{DecodeTask, Decoded},
+    plan::{PlanOutcome, PlanTask},
+    serve::{ServeTask, Served},
+};
+use crate::config::WriteLease;
+
+pub const MOST_DECODES: usize = 3;
+pub const MOST_SERVES: usize = 4;
+
+/// Runs tasks without blocking the caller, in any order, and has the worker polled when one ends.
+pub trait DiskPool {
+    fn submit(&mut self, task: Task);
+
+    fn finished(&mut self) -> Option<Done>;
+}
+
+pub enum Task {
+    Open { job: JobId, worker: String, fresh_identity: u64, read_errors: ReadErrors },
+    Plan(Box<PlanTask>),
+    Decode(DecodeTask),
+    Write(WriteTask),
+    Sync(SyncTask),
+    Grow(GrowTask),
+    Shrink(ShrinkTask),
+    Check(Priority, CheckTask),
+    List(Split, ListTask),
+    Serve(ServeTask),
+    SaveRecord(Header),
+    WriteLease(WriteLease, Lease),
+}
+
+/// How a [`Task`] ended.
+pub enum Done {
+    Open(Box<Result<Store, OpenError>>),
+    Plan(Box<PlanOutcome>),
+    Cache(CacheDone),
+    List(Split, Listed),
+    Serve(Served),
+    SaveRecord(io::Result<()>),
+    /// Absent if the file is as it was.
+    WriteLease(Option<Lease>),
+}
+
+/// The outcomes that concern only the cache.
+pub enum CacheDone {
+    Decode(Decoded),
+    Write(Written),
+    Sync(Synced),
+    Grow(Grown),
+    Shrink(Shrunk),
+    Check(Priority, Checked),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Somebody waits for it.
+    Urgent,
+    Background,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Split {
+    #[default]
+    Training,
+    Validation,
+}
+
+impl Task {
+    pub const MOST_AT_ONCE: usize = MOST_DECODES + MOST_SERVES + 9;
+
+    /// Blocks.
+    pub fn run(self, disk: &dyn Disk) -> Done {
+        match self {
+            Self::Open { job, worker, fresh_identity, read_errors } => {
+                Done::Open(Box::new(Store::open_with(read_errors, disk, job, &worker, fresh_identity)))
+            }
+            Self::Plan(task) => Done::Plan(Box::new(task.run())),
+            Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
+            Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),
+            Self::Sync(task) => Done::Cache(CacheDone::Sync(task.run(disk))),
+            Self::Grow(task) => Done::Cache(CacheDone::Grow(task.run(disk))),
+            Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
+            Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
+            Self::List(split, task) => Done::List(split, task.run(disk)),
+            Self::Serve(task) => Done::Serve(task.run(disk)),
+            Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
+            Self::WriteLease(write, lease) => Done::WriteLease(write(lease).then_some(lease)),
+        }
+    }
+}
+
+/// Runs each task as it is submitted, for tests and fuzzers. The worker sees the outcome at its next poll.
+pub struct InlinePool<D> {
+    disk: D,
+    finished: VecDeque<Done>,
+}
+
+impl<D: Disk> InlinePool<D> {
+    pub fn new(disk: D) -> Self {
+        Self { disk, finished: VecDeque::new() }
+    }
+}
+
+impl<D: Disk> DiskPool for InlinePool<D> {
+    fn submit(&mut self, task: Task) {
+        self.finished.push_back(task.run(&self.disk));
+    }
+
+    fn finished(&mut self) -> Option<Done> {
+        self.finished.pop_front()
+    }
+}

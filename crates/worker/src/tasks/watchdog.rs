@@ -1,0 +1,110 @@
+//! Noticing that the disk has hung. The loop itself would go on for ever, and look healthy.
+
+use std::time::Duration;
+
+use reshuffle_node::{Time, machine::ms};
+
+use super::task::{CacheDone, DiskPool, Done, Task};
+
+const HANGS_AFTER: Duration = ms(30_000);
+
+/// A pool that keeps the time of the tasks that pass through it.
+pub struct Watchdog {
+    pool: Box<dyn DiskPool>,
+    now: Time,
+    /// For each [`Access`]: how many tasks are under way, and when one last ended or the first began.
+    under_way: [(usize, Time); Access::ALL.len()],
+    /// How many tasks on its own samples have ended. Room checks do not count, since an idle worker makes them too.
+    pub cache_tasks: u64,
+}
+
+/// One kind may hang while the others go on.
+#[derive(Clone, Copy)]
+enum Access {
+    Decode,
+    Check,
+    List,
+    Serve,
+    Write,
+    Sync,
+    SaveRecord,
+    WriteLease,
+}
+
+impl Access {
+    const ALL: [Self; 8] = [
+        Self::Decode,
+        Self::Check,
+        Self::List,
+        Self::Serve,
+        Self::Write,
+        Self::Sync,
+        Self::SaveRecord,
+        Self::WriteLease,
+    ];
+
+    fn of_task(task: &Task) -> Option<Self> {
+        match task {
+            Task::Plan(_) => None,
+            Task::Decode(_) => Some(Self::Decode),
+            Task::Check(..) => Some(Self::Check),
+            Task::List(..) => Some(Self::List),
+            Task::Open { .. } | Task::Write(_) | Task::Grow(_) | Task::Shrink(_) => Some(Self::Write),
+            Task::Serve(_) => Some(Self::Serve),
+            Task::Sync(_) => Some(Self::Sync),
+            Task::SaveRecord(_) => Some(Self::SaveRecord),
+            Task::WriteLease(..) => Some(Self::WriteLease),
+        }
+    }
+
+    fn of_outcome(done: &Done) -> Option<Self> {
+        match done {
+            Done::Plan(_) => None,
+            Done::Cache(CacheDone::Decode(_)) => Some(Self::Decode),
+            Done::Cache(CacheDone::Check(..)) => Some(Self::Check),
+            Done::List(..) => Some(Self::List),
+            Done::Open(_) | Done::Cache(CacheDone::Write(_) | CacheDone::Grow(_) | CacheDone::Shrink(_)) => {
+                Some(Self::Write)
+            }
+            Done::Cache(CacheDone::Sync(_)) => Some(Self::Sync),
+            Done::Serve(_) => Some(Self::Serve),
+            Done::SaveRecord(_) => Some(Self::SaveRecord),
+            Done::WriteLease(_) => Some(Self::WriteLease),
+        }
+    }
+}
+
+impl Watchdog {
+    pub fn new(pool: Box<dyn DiskPool>) -> Self {
+        Self { pool, now: Time::ZERO, under_way: Default::default(), cache_tasks: 0 }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// What is wrong with the disk, and the remedy.
+    pub fn problem(&self) -> Option<String> {
+        let hangs = self.under_way.iter().any(|&(tasks, since)| tasks > 0 && self.now >= since + HANGS_AFTER);
+        hangs.then(|| format!("has waited over {} s for its disk; check the disk", HANGS_AFTER.as_secs()))
+    }
+}
+
+impl DiskPool for Watchdog {
+    fn submit(&mut self, task: Task) {
+        if let Some(access) = Access::of_task(&task) {
+            let (tasks, since) = self.under_way[access as usize];
+            self.under_way[access as usize] = (tasks + 1, if tasks == 0 { self.now } else { since });
+        }
+        self.pool.submit(task);
+    }
+
+    fn finished(&mut self) -> Option<Done> {
+        let done = self.pool.finished()?;
+        self.cache_tasks += u64::from(matches!(&done, Done::Cache(it) if !matches!(it, CacheDone::Grow(_))));
+        if let Some(access) = Access::of_outcome(&done) {
+            self.under_way[access as usize] = (self.under_way[access as usize].0 - 1, self.now);
+        }
+        Some(done)
+    }
+}

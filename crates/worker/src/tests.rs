@@ -1,0 +1,880 @@
+//! A whole worker, with the test as its master, its trainer and its pool.
+
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
+
+use reshuffle_node::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms};
+use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
+use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
+use reshuffle_wire::{
+    access::Role,
+    control::{
+        Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, Release, RoleInfo, Roster, ToMaster,
+        WorkerReport,
+    },
+    local::{Holding, LocalRank, Refusal, Request, Response},
+    message::{self, LENGTH_BYTES, Message},
+    relay::{FromRelay, ToRelay},
+};
+
+use super::*;
+
+const TRAINER: LinkId = LinkId(1000);
+const SAMPLES: u32 = 4;
+fn to_epoch_8() -> Option<Goal> {
+    Some(Goal {
+        id: 1,
+        epoch: 8,
+        stream: Stream::Step,
+        pace: Default::default(),
+        yields_room: false,
+        early_start: None,
+    })
+}
+
+#[derive(Clone, Default)]
+struct Pool(Rc<RefCell<(Vec<Task>, VecDeque<Done>)>>);
+
+impl DiskPool for Pool {
+    fn submit(&mut self, task: Task) {
+        self.0.borrow_mut().0.push(task);
+    }
+
+    fn finished(&mut self) -> Option<Done> {
+        self.0.borrow_mut().1.pop_front()
+    }
+}
+
+struct Stage {
+    worker: Worker,
+    disk: MemoryDisk,
+    pool: Pool,
+    /// Tasks that pass this never end.
+    is_stuck: fn(&Task) -> bool,
+    out: Outbox,
+    now: Time,
+}
+
+fn spec() -> JobSpec {
+    JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| 1))
+}
+
+fn disk_with_the_corpus() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec().id(), "w0", 7).unwrap();
+    for sample in 0..SAMPLES {
+        store.put(&Label::of(sample, "key", &[1]), &[1]).unwrap();
+    }
+    disk
+}
+
+impl Stage {
+    fn start(disk: &MemoryDisk, is_stuck: fn(&Task) -> bool) -> Result<Self, OpenError> {
+        Self::start_with(disk, is_stuck, |_| {})
+    }
+
+    fn start_with(
+        disk: &MemoryDisk,
+        is_stuck: fn(&Task) -> bool,
+        adjust: impl FnOnce(&mut WorkerConfig),
+    ) -> Result<Self, OpenError> {
+        let (data, lease) = Default::default();
+        let mut config = WorkerConfig {
+            launch: None,
+            identity: Identity { name: "w0".into(), incarnation: 1 },
+            masters: vec!["m0".into()],
+            disk: Default::default(),
+            memory: Memory { bytes: 1 << 33 },
+            fresh_store_identity: 7,
+            trust_hashes_for: ms(5000),
+            trainer_files: TrainerFiles {
+                data,
+                lease,
+                write_lease: Arc::new(|_| true),
+                has_had_a_slice: Arc::new(|_| false),
+            },
+            age_of: |_| Time::ZERO,
+        };
+        adjust(&mut config);
+        let pool = Pool::default();
+        let worker = Worker::new(config, disk, Box::new(pool.clone()))?;
+        let mut stage =
+            Self { worker, disk: disk.clone(), pool, is_stuck, out: Outbox::default(), now: Time::ZERO };
+        stage.wait(0);
+        Ok(stage)
+    }
+
+    fn wait(&mut self, milliseconds: u64) {
+        self.now += ms(milliseconds);
+        loop {
+            let is_due = self.worker.poll(self.now, &mut self.out) <= self.now;
+            let (tasks, finished) = &mut *self.pool.0.borrow_mut();
+            finished
+                .extend(tasks.extract_if(.., |task| !(self.is_stuck)(task)).map(|task| task.run(&self.disk)));
+            if finished.is_empty() && !is_due {
+                return;
+            }
+        }
+    }
+
+    fn master(&self) -> LinkId {
+        self.last_dialled(Role::Master)
+    }
+
+    fn last_dialled(&self, role: Role) -> LinkId {
+        let dialled = |action: &Action| match action {
+            Action::Dial { link, peer, .. } if *peer == role => Some(*link),
+            _ => None,
+        };
+        self.out.actions.iter().rev().find_map(dialled).expect("it has dialled one")
+    }
+
+    fn say(&mut self, link: LinkId, message: &impl Message) {
+        self.worker.receive(self.now, link, message::encode(message).slice(LENGTH_BYTES..), &mut self.out);
+        self.wait(200);
+    }
+
+    fn order(&mut self, order: Order) {
+        self.say(self.master(), &FromMaster { term: 1, order });
+    }
+
+    fn welcome(&mut self) {
+        self.order(Order::Welcome { spec: Box::new(spec()), link: Default::default() });
+    }
+
+    fn release_epoch_7(&mut self, goal: Option<Goal>) {
+        let roster = Roster::first(Membership::numbered(1).unwrap());
+        self.order(Order::Direct(Box::new(Directive {
+            roster: Some(roster),
+            release: Some((1, 7.into(), None)),
+            goal,
+            checkpoint: None,
+            seal: None,
+        })));
+    }
+
+    fn ask_for(&mut self, epoch: u64) {
+        self.ask_on(TRAINER, epoch);
+    }
+
+    fn ask_on(&mut self, link: LinkId, epoch: u64) {
+        let rank = LocalRank { index: 0, of: 1 };
+        self.say(
+            link,
+            &Request::Epoch {
+                epoch,
+                checkpoint: None,
+                members: None,
+                rank,
+                made_at: Time::ZERO,
+                early_start: None,
+            },
+        );
+    }
+
+    fn sent_on(&self, to: LinkId) -> impl Iterator<Item = &[u8]> {
+        self.out.actions.iter().filter_map(move |action| match action {
+            Action::Send { link, head, .. } if *link == to => Some(&head[LENGTH_BYTES..]),
+            _ => None,
+        })
+    }
+
+    fn told_master(&self) -> Vec<ToMaster> {
+        self.sent_on(self.master()).map(|body| message::decode(body).unwrap()).collect()
+    }
+
+    fn reports(&self) -> Vec<WorkerReport> {
+        let report = |message| if let ToMaster::Worker(report) = message { Some(report) } else { None };
+        self.told_master().into_iter().filter_map(report).collect()
+    }
+
+    fn last_report(&self) -> WorkerReport {
+        self.reports().pop().expect("it reports")
+    }
+}
+
+#[test]
+fn an_open_store_is_reported_before_any_directive() {
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    assert_eq!(stage.last_report().store_identity, 0);
+    stage.welcome();
+    stage.wait(200);
+    assert_eq!(stage.last_report().store_identity, 7);
+}
+
+#[test]
+fn heartbeats_go_on_whatever_task_hangs() {
+    let hangs: [fn(&Task) -> bool; 5] = [
+        |task| matches!(task, Task::Open { .. }),
+        |task| matches!(task, Task::Plan(_)),
+        |task| matches!(task, Task::Grow(_)),
+        |task| matches!(task, Task::SaveRecord(_)),
+        |_| true,
+    ];
+    for is_stuck in hangs {
+        let mut stage = Stage::start(&disk_with_the_corpus(), is_stuck).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        let before = stage.reports().len();
+        (0..50).for_each(|_| stage.order(Order::Alive));
+        assert!(stage.reports().len() >= before + 50);
+        assert_eq!(stage.last_report().release_serial, 1);
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_is_named_until_it_answers() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    for is_named in [false, true] {
+        (0..100).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.last_report().problem.is_some_and(|line| line.contains("its disk")), is_named);
+    }
+    stage.is_stuck = |_| false;
+    (0..2).for_each(|_| stage.order(Order::Alive));
+    assert_eq!(stage.last_report().problem, None);
+}
+
+#[test]
+fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_ready() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::Check(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(7);
+    let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
+    let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
+    assert!(
+        entries.len() == SAMPLES as usize
+            && entries.iter().all(|entry| entry.as_ref().is_some_and(|it| it.extents.is_some()))
+    );
+    assert_eq!(stage.last_report().progress.unwrap().ready, None);
+
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    assert!(stage.last_report().progress.unwrap().ready.is_some());
+}
+
+/// The first master has woken from a pause, and takes old heartbeats for a quorum.
+#[test]
+fn a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_up() {
+    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
+    let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(7);
+    assert_eq!(stage.first_answer(TRAINER), None);
+    stage.order(Order::CaughtUp);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.epoch == 7));
+}
+
+#[test]
+fn a_worker_that_lists_several_masters_describes_no_job_and_expires_no_slice_before_it_has_caught_up() {
+    const LOADER: LinkId = LinkId(1001);
+    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
+    let disk = disk_with_the_corpus();
+    Stage::in_epoch_7(&disk);
+    let mut stage = Stage::start_with(&disk, |_| false, list_two).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.say(TRAINER, &Request::Identify);
+    stage.say(LOADER, &Request::Reopen { lease: 7 });
+    assert_eq!(stage.first_answer(LOADER), None);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Identity { job: None, .. })));
+    stage.order(Order::CaughtUp);
+    assert_eq!(stage.first_answer(LOADER), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_large() {
+    for goal in [None, to_epoch_8().map(|goal| Goal { stream: Stream::Fill, ..goal })] {
+        let hold_one = |config: &mut WorkerConfig| config.disk = DiskLimit::Bytes(1);
+        let mut stage = Stage::start_with(&MemoryDisk::new(), |_| false, hold_one).unwrap();
+        stage.welcome();
+        let first = Roster::first(Membership::numbered(4).unwrap());
+        let shrunk = Roster { version: 2, members: Membership::numbered(1).unwrap(), ..first.clone() };
+        let fill = to_epoch_8().map(|goal| Goal { id: 2, stream: Stream::Fill, ..goal });
+        for (roster, goal) in [(shrunk, fill), (first, goal)] {
+            let directive =
+                Directive { roster: Some(roster), release: None, goal, checkpoint: None, seal: None };
+            stage.order(Order::Direct(Box::new(directive)));
+        }
+        assert!(stage.reports().iter().any(|report| report.is_blocked));
+        assert!(!stage.out.actions.iter().any(|action| matches!(action, Action::Exit(_))));
+    }
+}
+
+#[test]
+fn trainers_get_a_release_only_once_it_is_saved_or_cannot_be() {
+    for fails in [false, true] {
+        let disk = disk_with_the_corpus();
+        let mut stage = Stage::start(&disk, |task| matches!(task, Task::SaveRecord(_))).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(None);
+        stage.ask_for(7);
+        let has_slice = |stage: &Stage| {
+            stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_))))
+        };
+        assert!(!has_slice(&stage));
+        assert_eq!(stage.last_report().saved_roster, 0);
+
+        disk.fail_writes(fails);
+        stage.is_stuck = |_| false;
+        stage.wait(200);
+        stage.wait(200);
+        assert!(has_slice(&stage));
+        assert_eq!(
+            (stage.last_report().saved_roster == 0, stage.last_report().problem.is_some()),
+            (fails, fails)
+        );
+    }
+}
+
+#[test]
+fn an_earlier_save_that_failed_lets_no_release_pass_untried() {
+    let disk = disk_with_the_corpus();
+    let mut stage = Stage::start(&disk, |task| matches!(task, Task::SaveRecord(_))).unwrap();
+    stage.welcome();
+    let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
+    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: None };
+    stage.order(Order::Direct(Box::new(directive)));
+    disk.fail_writes(true);
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    stage.wait(200);
+    assert!(stage.last_report().problem.is_some());
+
+    disk.fail_writes(false);
+    stage.is_stuck = |task| matches!(task, Task::SaveRecord(_));
+    stage.release_epoch_7(None);
+    stage.ask_for(7);
+    stage.wait(200);
+    assert!(!stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_)))));
+}
+
+#[test]
+fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
+    let disk = MemoryDisk::new();
+    let mut stage = Stage::start(&disk, |_| false).unwrap();
+    disk.fail_writes(true);
+    stage.welcome();
+    stage.release_epoch_7(None);
+
+    // That master is gone, and the worker greets the next.
+    stage.worker.closed(stage.now, stage.master(), &mut stage.out);
+    stage.wait(200);
+    let ToMaster::Hello { role, .. } = &stage.told_master()[0] else { panic!("no hello") };
+    assert!(matches!(&**role, RoleInfo::Worker { remembered: Some(state), .. } if state.serial() == 1));
+}
+
+#[test]
+fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    // The slice of epoch 7 is the whole corpus, and the next is another worker's.
+    let (alone, members) = (Membership::numbered(1).ok(), Membership::new(["w1".to_owned()]).unwrap());
+    let roster = Some(Roster { version: 2, ..Roster::first(members) });
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: Some((1, 7.into(), alone)),
+        checkpoint: None,
+        seal: None,
+        goal: to_epoch_8(),
+    })));
+    stage.welcome();
+    assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
+    stage.ask_for(8);
+    stage.wait(200);
+    assert_eq!(stage.last_report().disk_used_bytes, 0);
+}
+
+#[test]
+fn trainers_let_go_of_their_slice_again_if_they_went_back_to_it_during_planning() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+
+    // The next slice becomes another worker's.
+    stage.is_stuck = |task| matches!(task, Task::Plan(_));
+    let roster = Some(Roster { version: 2, ..Roster::first(Membership::new(["w1".to_owned()]).unwrap()) });
+    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: to_epoch_8() };
+    stage.order(Order::Direct(Box::new(directive)));
+    stage.ask_for(7);
+    stage.ask_for(8);
+    stage.is_stuck = |_| false;
+    stage.wait(200);
+    stage.wait(200);
+    assert_eq!(stage.last_report().disk_used_bytes, 0);
+}
+
+#[test]
+fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    let roster = Some(Roster::first(Membership::numbered(4).unwrap()));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: Some((1, 7.into(), None)),
+        goal: None,
+        checkpoint: None,
+        seal: None,
+    })));
+    stage.wait(1000);
+    assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
+}
+
+#[test]
+fn an_index_that_cannot_be_read_is_waited_for_but_not_for_ever() {
+    for (seconds, kept) in [(3, SAMPLES), (8, 0)] {
+        let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+        stage.disk.fail_reads(true);
+        stage.welcome();
+        (0..5 * seconds).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.last_report().problem.is_some(), kept > 0);
+        stage.disk.fail_reads(false);
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        let report = stage.last_report();
+        assert_eq!((report.store_identity, report.disk_used_bytes), (7, kept.into()));
+    }
+}
+
+#[test]
+fn a_record_of_an_unknown_version_is_an_error_and_not_damage() {
+    let disk = disk_with_the_corpus();
+    let header = Header::read(&disk).unwrap().unwrap();
+    Header { worker_record: vec![99, 1, 2, 3], ..header }.write(&disk).unwrap();
+    let Err(error) = Stage::start(&disk, |_| false) else { panic!("it starts") };
+    assert!(error.to_string().contains("job record in the worker's folder has format version 99"), "{error}");
+}
+
+#[test]
+fn fetches_stay_small_in_an_early_start_while_a_new_master_has_named_no_goal() {
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    let early_start = Some(EarlyStart::Released);
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8().map(|goal| Goal {
+        epoch: 7,
+        stream: Stream::Fill,
+        early_start,
+        ..goal
+    }));
+    stage.order(Order::StreamOver { goal: 1 });
+    stage.order(Order::FetchTheRest { goal: 1 });
+
+    stage.welcome();
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    let relay = stage.last_dialled(Role::Relay);
+    stage.say(relay, &FromRelay::Probed { number: 0 });
+    let fetches = stage.sent_on(relay).filter_map(|body| match message::decode(body) {
+        Ok(ToRelay::Fetch { wanted, .. }) => Some(wanted.samples.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(fetches), [1; SAMPLES as usize]);
+}
+
+#[test]
+fn a_trainer_that_keeps_giving_up_does_not_begin_its_listing_anew() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |task| matches!(task, Task::List(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    // Each read of the index outlasts a request.
+    let is_listed = (0..5).any(|_| {
+        stage.ask_for(7);
+        stage.worker.closed(stage.now, TRAINER, &mut stage.out);
+        let (tasks, finished) = &mut *stage.pool.0.borrow_mut();
+        finished.extend(tasks.drain(..).map(|task| task.run(&stage.disk)));
+        stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_))))
+    });
+    assert!(is_listed);
+}
+
+#[test]
+fn long_needs_go_to_the_master_a_page_at_a_time() {
+    let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
+    let spec = JobSpec::of_sizes(SchemeKind::Structured, 1.0, SizeProfile::of(1_500_000, |_| 1));
+    stage.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
+    let (roster, release) =
+        (Some(Roster::first(Membership::numbered(3).unwrap())), Some((1, 7.into(), None)));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release,
+        goal: to_epoch_8(),
+        checkpoint: None,
+        seal: None,
+    })));
+    stage.wait(1000);
+    assert!(stage.sent_on(stage.master()).all(|body| body.len() < 1_400_000));
+
+    let pages = |stage: &Stage| {
+        let page = |it| if let ToMaster::NeedsPage { page, .. } = it { Some(page.is_last) } else { None };
+        Vec::from_iter(stage.told_master().into_iter().filter_map(page))
+    };
+    assert_eq!(pages(&stage), [false]);
+    assert_eq!(stage.last_report().progress.unwrap().segment_limit, 0);
+    (0..5).for_each(|_| stage.order(Order::NextPage));
+    assert_eq!(pages(&stage).last(), Some(&true));
+}
+
+#[test]
+fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+    stage.ask_on(NOTEBOOK, 7);
+    assert_eq!(stage.last_report().asking, Some(8));
+
+    let release = Some((2, 8.into(), None));
+    stage.order(Order::Direct(Box::new(Directive {
+        seal: None,
+        roster: None,
+        release,
+        goal: None,
+        checkpoint: None,
+    })));
+    assert_eq!(stage.last_report().asking, None);
+    let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
+    assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));
+    assert_eq!(last_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_request_gets_an_epoch_as_it_was_last_released_though_the_worker_heard_of_that_late() {
+    const RESTARTED: LinkId = LinkId(1001);
+    let [one, two] = [1, 2].map(|count| Membership::numbered(count).unwrap());
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    // The epoch is redone with w1, which has been removed again by the time that this worker hears of it.
+    for (link, serial, members) in [(TRAINER, 1, &one), (RESTARTED, 2, &two)] {
+        stage.order(Order::Direct(Box::new(Directive {
+            roster: Some(Roster { version: 2 * serial - 1, ..Roster::first(one.clone()) }),
+            release: Some((serial, 7.into(), Some(members.clone()))),
+            goal: to_epoch_8(),
+            checkpoint: None,
+            seal: None,
+        })));
+        assert_eq!(stage.last_report().release_serial, serial);
+        stage.ask_on(link, 7);
+        stage.wait(200);
+        let got = stage.sent_on(link).find_map(|body| match message::decode(body) {
+            Ok(Response::Slice(header)) => Some(header.members),
+            _ => None,
+        });
+        assert_eq!(got.as_ref(), Some(members));
+    }
+}
+
+#[test]
+fn a_trainer_takes_a_request_back_though_its_old_connection_is_seen_to_close_late() {
+    const RESTARTED: LinkId = LinkId(1001);
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+    stage.ask_on(RESTARTED, 7);
+    stage.worker.closed(stage.now, TRAINER, &mut stage.out);
+    stage.wait(200);
+    assert_eq!(stage.last_report().asking, None);
+    assert!(stage.sent_on(RESTARTED).any(|body| matches!(message::decode(body), Ok(Response::Slice(_)))));
+}
+
+impl Stage {
+    fn release_epoch_8(&mut self) {
+        let (roster, release) = (Roster::first(Membership::numbered(1).unwrap()), (2, 8.into(), None));
+        let (roster, release) = (Some(roster), Some(release));
+        self.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal: None,
+            checkpoint: None,
+            seal: None,
+        })));
+    }
+
+    /// Starts on this disk, and hands epoch 7 to a trainer.
+    fn in_epoch_7(disk: &MemoryDisk) -> (Self, Holding) {
+        let mut stage = Self::start(disk, |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        stage.ask_for(7);
+        let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };
+        let rank = LocalRank { index: 0, of: 1 };
+        (stage, Holding { rank, lease: header.lease, release: header.release(), has_left: false })
+    }
+
+    fn in_epoch_8(disk: &MemoryDisk) -> Self {
+        Self::in_epoch_8_beside(disk, None)
+    }
+
+    /// The process of that rank was handed a slice before, and lives.
+    fn in_epoch_8_beside(disk: &MemoryDisk, marked: Option<LocalRank>) -> Self {
+        let is_marked = Arc::new(move |rank| Some(rank) == marked);
+        let mut stage =
+            Self::start_with(disk, |_| false, |it| it.trainer_files.has_had_a_slice = is_marked).unwrap();
+        stage.welcome();
+        stage.release_epoch_8();
+        stage
+    }
+
+    fn first_answer(&self, link: LinkId) -> Option<Response> {
+        self.sent_on(link)
+            .map(|body| message::decode(body).unwrap())
+            .find(|it| !matches!(it, Response::Waiting(_)))
+    }
+}
+
+#[test]
+fn a_slice_that_trainers_went_back_to_outlasts_a_restart_before_that_and_any_number_after() {
+    const LOADER: LinkId = LinkId(1001);
+    let disk = disk_with_the_corpus();
+    Stage::in_epoch_7(&disk).0.ask_for(8);
+    let (_, holding) = Stage::in_epoch_7(&disk);
+    Stage::start(&disk, |_| false).unwrap();
+    for _ in 0..2 {
+        let mut stage = Stage::in_epoch_8(&disk);
+        stage.say(LOADER, &Request::Reopen { lease: holding.lease });
+        assert_eq!(stage.first_answer(LOADER), None);
+        stage.say(TRAINER, &Request::Holding(holding.clone()));
+        assert!(matches!(stage.first_answer(LOADER), Some(Response::Slice(it)) if it.epoch == 7));
+    }
+}
+
+#[test]
+fn a_wiped_worker_whose_master_is_behind_the_times_takes_no_slice_from_its_trainer() {
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    stage.ask_for(8);
+    let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };
+    let (rank, lease) = (LocalRank { index: 0, of: 1 }, header.lease);
+
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage
+        .say(TRAINER, &Request::Holding(Holding { rank, lease, release: header.release(), has_left: false }));
+    stage.say(TRAINER, &Request::Reopen { lease });
+    assert_eq!(stage.first_answer(TRAINER), None);
+    stage.release_epoch_8();
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.epoch == 8));
+}
+
+#[test]
+fn a_restart_gives_no_slice_back_to_a_process_that_only_looked_at_it() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let disk = disk_with_the_corpus();
+    let (mut stage, holding) = Stage::in_epoch_7(&disk);
+    stage.ask_for(8);
+    stage.release_epoch_8();
+
+    let mut stage = Stage::in_epoch_8(&disk);
+    stage.say(NOTEBOOK, &Request::Holding(holding.clone()));
+    stage.say(NOTEBOOK, &Request::Reopen { lease: holding.lease });
+    assert_eq!(stage.first_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn after_a_restart_a_rank_that_has_left_its_slice_waits_until_the_others_are_heard() {
+    let disk = disk_with_the_corpus();
+    let (_, holding) = Stage::in_epoch_7(&disk);
+    let [fast, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8(&disk);
+    stage.say(TRAINER, &Request::Holding(Holding { rank: fast, has_left: true, ..holding.clone() }));
+    stage.ask_as(TRAINER, fast, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    stage.say(LinkId(1001), &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+    stage.say(LinkId(1001), &Request::Reopen { lease: holding.lease });
+    assert_eq!(stage.first_answer(TRAINER), None);
+    assert!(matches!(stage.first_answer(LinkId(1001)), Some(Response::Slice(_))));
+}
+
+impl Stage {
+    fn ask_as(&mut self, link: LinkId, rank: LocalRank, epoch: u64) {
+        let (checkpoint, members, made_at, early_start) = Default::default();
+        self.say(link, &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start });
+    }
+
+    /// What a process says that was handed this release by an earlier run of the same job.
+    fn of_an_earlier_run(&self, holding: &Holding, serial: u64) -> Holding {
+        let release = Release { serial, epoch: 50, ..holding.release.clone() };
+        let lease = self.worker.state.as_ref().unwrap().lease_on(&release).unwrap();
+        Holding { lease, release, ..holding.clone() }
+    }
+}
+
+#[test]
+fn a_process_left_from_another_job_or_run_does_not_speak_for_the_trainers() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let (stage, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [later, as_late] = [50, 2].map(|serial| stage.of_an_earlier_run(&holding, serial));
+    for stale in [Holding { lease: 7, ..later.clone() }, later, as_late] {
+        for order in [[&stale, &holding], [&holding, &stale]] {
+            let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+            order.into_iter().for_each(|it| stage.say(NOTEBOOK, &Request::Holding(it.clone())));
+            stage.say(TRAINER, &Request::Reopen { lease: holding.lease });
+            assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slice_of_an_earlier_run_expires_once_trainers_have_one_of_this() {
+    const NOTEBOOK: LinkId = LinkId(1001);
+    let (stage, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let stale = stage.of_an_earlier_run(&holding, 50);
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    stage.say(NOTEBOOK, &Request::Holding(stale.clone()));
+    stage.say(NOTEBOOK, &Request::Reopen { lease: stale.lease });
+    stage.ask_for(8);
+    stage.wait(200);
+    assert_eq!(stage.first_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_rank_left_from_earlier_trainers_holds_up_no_new_ones() {
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+    let rank = LocalRank { index: 0, of: 2 };
+    stage.say(LinkId(999), &Request::Holding(Holding { rank, has_left: true, ..holding }));
+    stage.ask_for(8);
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))));
+}
+
+#[test]
+fn after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak() {
+    const SLOW: LinkId = LinkId(1001);
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    for has_another in [true, false] {
+        let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
+        stage.ask_as(TRAINER, new, 8);
+        if has_another {
+            stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+            stage.say(SLOW, &Request::Reopen { lease: holding.lease });
+        }
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        let has_slice = |link| matches!(stage.first_answer(link), Some(Response::Slice(_)));
+        assert_eq!((has_slice(SLOW), has_slice(TRAINER)), (has_another, !has_another));
+    }
+}
+
+#[test]
+fn after_a_wipe_a_new_rank_does_not_wait_for_a_leftover_of_another_job() {
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, other] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8_beside(&disk_with_the_corpus(), Some(other));
+    stage.say(LinkId(1001), &Request::Holding(Holding { rank: other, lease: holding.lease ^ 1, ..holding }));
+    stage.ask_as(TRAINER, new, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))));
+}
+
+#[test]
+fn after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused() {
+    const SLOW: LinkId = LinkId(1001);
+    let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
+    let [new, slow] = [0, 1].map(|index| LocalRank { index, of: 2 });
+    let mut stage = Stage::in_epoch_8_beside(&disk_with_the_corpus(), Some(slow));
+    stage.ask_as(TRAINER, new, 8);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    stage.say(SLOW, &Request::Holding(Holding { rank: slow, ..holding.clone() }));
+    stage.say(SLOW, &Request::Reopen { lease: holding.lease });
+    assert!(matches!(stage.first_answer(SLOW), Some(Response::Slice(_))));
+}
+
+#[test]
+fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    let serve = |stage: &mut Stage| {
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+        stage.last_dialled(Role::Relay)
+    };
+    let relay = serve(&mut stage);
+    stage.say(relay, &FromRelay::Probed { number: 0 });
+    stage.order(Order::NameIsTaken);
+    stage.worker.closed(stage.now, relay, &mut stage.out);
+    (0..5).for_each(|_| stage.wait(200));
+    assert_eq!(stage.last_dialled(Role::Relay), relay);
+    assert_ne!(serve(&mut stage), relay);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    let mut links = Vec::new();
+    for _ in 0..100 {
+        let relay = stage.last_dialled(Role::Relay);
+        if links.last() != Some(&relay) {
+            links.push(relay);
+            stage.say(relay, &FromRelay::Probed { number: 0 });
+            // As when its successor says hello.
+            stage.worker.closed(stage.now, relay, &mut stage.out);
+        }
+        stage.wait(200);
+    }
+    assert!(links.len() < 30, "it has cut its successor off {} times", links.len());
+}
+
+#[test]
+fn hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks() {
+    let disk = disk_with_the_corpus();
+    let direct = |stage: &mut Stage| {
+        stage.welcome();
+        let (roster, release) = (Roster::first(Membership::numbered(2).unwrap()), (1, 7.into(), None));
+        let goal = to_epoch_8().map(|goal| Goal { epoch: 7, stream: Stream::Fill, ..goal });
+        let (roster, release) = (Some(roster), Some(release));
+        stage.order(Order::Direct(Box::new(Directive {
+            roster,
+            release,
+            goal,
+            checkpoint: None,
+            seal: None,
+        })));
+    };
+    direct(&mut Stage::start(&disk, |_| false).unwrap());
+    let mut stage = Stage::start_with(&disk, |_| false, |config| config.disk = DiskLimit::Bytes(3)).unwrap();
+    (0..100).for_each(|_| stage.wait(200));
+    assert_eq!(disk.file_len(File::Data), 3);
+    (0..3).for_each(|at| disk.flip_byte(File::Data, at));
+    direct(&mut stage);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    let report = stage.last_report();
+    assert!(report.damaged_samples > 0, "{report:?}");
+}
+
+#[test]
+fn only_hashes_that_are_old_when_trainers_ask_are_made_anew() {
+    for (milliseconds, is_ready) in [(1000, true), (6000, false)] {
+        let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        (0..milliseconds / 200).for_each(|_| stage.order(Order::Alive));
+        stage.is_stuck = |task| matches!(task, Task::Check(..));
+        stage.ask_for(8);
+        let mut asks = stage.reports().into_iter().filter(|report| report.asking.is_some()).peekable();
+        assert!(asks.peek().is_some() && asks.all(|it| it.progress.unwrap().ready.is_some() == is_ready));
+    }
+}
+
+#[test]
+fn an_earlier_request_that_still_waits_takes_no_slice_from_a_later_one() {
+    let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+    stage.welcome();
+    stage.ask_for(3);
+    let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
+    stage.order(Order::Direct(Box::new(Directive {
+        roster,
+        release: None,
+        goal: None,
+        checkpoint: None,
+        seal: None,
+    })));
+    stage.ask_on(LinkId(1001), 7);
+    stage.release_epoch_7(to_epoch_8());
+    assert_eq!(stage.last_report().asking, None);
+}

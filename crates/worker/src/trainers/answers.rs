@@ -1,0 +1,105 @@
+//! What each kind of request for the training slice is answered with, and when it is refused.
+
+use reshuffle_node::LinkId;
+use reshuffle_wire::{
+    control::Release,
+    local::{Lease, Refusal, Request, Response, SliceHeader},
+};
+
+use super::{
+    TrainerSessions, Waiter,
+    barrier::Ask,
+    lookup::{Completeness, Lookup},
+    pages::Answer,
+};
+use crate::{cache::SampleCache, epoch::EpochState};
+
+impl TrainerSessions {
+    /// Absent if the waiter has to wait on.
+    pub(super) fn answer(
+        &mut self,
+        link: LinkId,
+        waiter: &mut Waiter,
+        state: &EpochState,
+        cache: &mut SampleCache,
+    ) -> Option<Answer> {
+        let refuse = |refusal| (!state.may_be_misled).then_some(Answer::Message(Response::Refused(refusal)));
+        let open = self.open_lease(state);
+        let (release, lease) = match &waiter.request {
+            Request::Epoch { .. } if state.awaits_save || state.may_be_misled => return None,
+            Request::Epoch { .. } if self.awaits_a_rank => return None,
+            Request::Epoch { .. } => {
+                let ask = Ask::of(&waiter.request)?;
+                let Some(open) = open.filter(|_| ask.is_met(state)) else {
+                    if self.is_removed(state) {
+                        return refuse(Refusal::Removed(self.name.clone()));
+                    }
+                    // It came for the slice that the trainers were leaving, and must not make them go back to it.
+                    let is_too_late = !ask.is_met(state) && !self.barrier.has_waiter(link);
+                    return refuse(Refusal::Expired).filter(|_| is_too_late);
+                };
+                open
+            }
+            Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
+                let Some(open) = open.filter(|(_, open)| open == lease) else {
+                    let may_open_again =
+                        waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
+                    let is_to_come = self.holdings.ahead(*lease, state).is_some();
+                    return refuse(Refusal::Expired)
+                        .filter(|_| !may_open_again && !is_to_come && !state.is_unsure());
+                };
+                open
+            }
+            Request::Discard { .. }
+            | Request::Holding(_)
+            | Request::Identify
+            | Request::Validation(_)
+            | Request::NextPage => {
+                unreachable!("no such request waits here")
+            }
+        };
+        let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
+        let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
+        let is_fit = match waiter.request {
+            Request::Locate { position, .. } | Request::Await { position, .. }
+                if position as usize >= slice.len() =>
+            {
+                return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
+            }
+            Request::Locate { position, .. } => {
+                let entry = lookup.one_sample(position as usize, &mut waiter.phase)?;
+                return Some(Answer::Message(Response::Located(entry)));
+            }
+            Request::Await { position, .. } => {
+                let page = lookup.page_from(position as usize, &mut waiter.phase)?;
+                return Some(Answer::Message(Response::Entries(page)));
+            }
+            Request::Reopen { .. } | Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => {
+                true
+            }
+            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase),
+            _ => lookup.whole_slice(Completeness::AllSamples, &mut self.whole_slice.phase),
+        };
+        if is_fit && let Request::Epoch { rank, .. } = waiter.request {
+            self.barrier.holders.insert(rank.of);
+            self.holdings.forget_those_ahead(state);
+        }
+        is_fit.then(|| Answer::Slice(self.header(release, lease, slice.len(), state), slice.clone()))
+    }
+
+    fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {
+        SliceHeader {
+            lease,
+            job: state.job.spec.id(),
+            serial: release.serial,
+            epoch: release.epoch,
+            members: release.members.clone(),
+            worker: self.name.clone(),
+            count: count as u32,
+            corpus_samples: state.job.spec.sizes.samples(),
+            rest: state.released_rest().cloned(),
+            data_file: self.files.data.clone(),
+            lease_file: self.files.lease.clone(),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Which positions of the released slice trainers have discarded, and what to fetch when they read one again.
+
+use std::{ops::Range, time::Duration};
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::{Discard, SampleId};
+use reshuffle_wire::local::Lease;
+use serde::{Deserialize, Serialize};
+
+use crate::cache::SampleCache;
+
+/// A trainer that reads what was discarded may want just that one, so at first only as much comes as is cheaper
+/// than asking. The read-ahead doubles with each further miss.
+const LEAST_AHEAD_BYTES: u64 = 256 << 10;
+const MOST_AHEAD_BYTES: u64 = 64 << 20;
+/// What is read ahead pushes as much of the next epoch out of a full disk, so it is one in so many of the slice.
+const MOST_AHEAD_DIVISOR: usize = 32;
+/// After so many misses that lie far apart, trainers evidently read at random, as mixup does.
+const MOST_SCATTERED_MISSES: u32 = 16;
+/// Each save syncs the worker's record, so it must add one sample in so many of the slice, and come no sooner.
+const SAVE_DIVISOR: usize = 32;
+const SAVE_EVERY: Duration = ms(2000);
+
+/// What the worker's record keeps of them. Without it, a restarted worker would take discarded samples for lost
+/// ones, and fetch them all before its trainers could go on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedDiscards {
+    lease: Lease,
+    /// The longest unbroken run. That is nearly all of them, if trainers read in order.
+    positions: Range<u32>,
+}
+
+#[derive(Default)]
+pub struct Discards {
+    /// Its lease is that of all the other fields, once [`Self::follow`] has been called.
+    saved: SavedDiscards,
+    save_at: Time,
+    /// For each position, the pass in which it was last discarded, or 0.
+    discarded_in: Vec<u32>,
+    /// Rises when trainers come back to what they discarded in the present pass. So the read-ahead leaves out
+    /// what another loader process has just read again.
+    pass: u32,
+    last_miss: Option<usize>,
+    scattered_misses: u32,
+    ahead_bytes: u64,
+}
+
+impl Discards {
+    pub fn restored(saved: SavedDiscards) -> Self {
+        Self { saved, ..Self::default() }
+    }
+
+    /// Turns to this slice, if it is a new one. The cache must follow a plan for it.
+    pub fn follow(&mut self, lease: Lease, slice: &[SampleId], cache: &mut SampleCache) {
+        if (self.saved.lease, self.discarded_in.len()) == (lease, slice.len()) {
+            return;
+        }
+        let positions = if self.saved.lease == lease { self.saved.positions.clone() } else { 0..0 };
+        let saved = SavedDiscards { lease, positions: positions.clone() };
+        *self = Self { saved, discarded_in: vec![0; slice.len()], pass: 1, ..Self::default() };
+        for position in positions.take(slice.len()) {
+            self.add(position as usize, slice, cache);
+        }
+    }
+
+    pub fn saved(&self) -> &SavedDiscards {
+        &self.saved
+    }
+
+    /// Brings [`Self::saved`] up to date, if that is due and worth a write. Returns whether it did.
+    pub fn update_saved(&mut self, now: Time) -> bool {
+        if now < self.save_at {
+            return false;
+        }
+        self.save_at = now + SAVE_EVERY;
+        let positions = self.longest_run();
+        let has_grown = positions.len() > self.saved.positions.len() + self.discarded_in.len() / SAVE_DIVISOR;
+        if has_grown {
+            self.saved.positions = positions;
+        }
+        has_grown
+    }
+
+    pub fn contains(&self, position: usize) -> bool {
+        self.discarded_in.get(position).is_some_and(|&pass| pass > 0)
+    }
+
+    /// Ignores positions outside the slice, and all of them once trainers have shown that they read at random.
+    pub fn add(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
+        if position < slice.len() && !self.reads_are_random() {
+            let discard = if self.contains(position) { Discard::Again } else { Discard::First };
+            cache.discard(slice[position], discard);
+            self.discarded_in[position] = self.pass;
+        }
+    }
+
+    /// A trainer asks for this discarded position. Pins those that follow, so that they are fetched before they
+    /// are read. As trainers discard them again, their room serves for the next.
+    pub fn read_again(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
+        if !cache.plan().holds(slice[position]) {
+            self.note_miss(position);
+        }
+        let (most_samples, mut bytes) = ((slice.len() / MOST_AHEAD_DIVISOR).max(MOST_AHEAD_DIVISOR), 0_u64);
+        for (&sample, &pass) in slice.iter().zip(&self.discarded_in).skip(position).take(most_samples) {
+            bytes = bytes.saturating_add(cache.sizes().bounds(sample).1);
+            if bytes > self.ahead_bytes {
+                break;
+            }
+            if (1..self.pass).contains(&pass) {
+                cache.pin(sample);
+            }
+        }
+    }
+
+    /// Discards again what trainers let go before it had arrived, as when they resume with an early start.
+    pub fn repeat(&self, slice: &[SampleId], cache: &mut SampleCache) {
+        for (&sample, _) in slice.iter().zip(&self.discarded_in).filter(|(_, pass)| **pass > 0) {
+            cache.discard(sample, Discard::Again);
+        }
+    }
+
+    fn longest_run(&self) -> Range<u32> {
+        let (mut longest, mut start) = (0..0, 0);
+        for run in self.discarded_in.split(|&pass| pass == 0) {
+            if run.len() > longest.len() {
+                longest = start..start + run.len() as u32;
+            }
+            start += run.len() as u32 + 1;
+        }
+        longest
+    }
+
+    fn note_miss(&mut self, position: usize) {
+        self.pass += u32::from(self.discarded_in[position] == self.pass);
+        // Loader processes read some way apart, but not a quarter of the slice.
+        let is_far = |last: usize| last.abs_diff(position) > self.discarded_in.len() / 4;
+        if self.last_miss.replace(position).is_some_and(is_far) && !self.reads_are_random() {
+            (self.scattered_misses, self.ahead_bytes) = (self.scattered_misses + 1, 0);
+            if self.reads_are_random() {
+                tracing::warn!(
+                    "trainers keep reading samples that they had discarded, so the rest of this slice is kept; \
+                     if they mean to, pass Dataset(discard=False)"
+                );
+            }
+        }
+        self.ahead_bytes = (2 * self.ahead_bytes).clamp(LEAST_AHEAD_BYTES, MOST_AHEAD_BYTES);
+    }
+
+    fn reads_are_random(&self) -> bool {
+        self.scattered_misses >= MOST_SCATTERED_MISSES
+    }
+}

@@ -1,0 +1,52 @@
+//! The lease file, by which a trainer learns without a round trip whether it may still read its slice.
+
+use std::time::Duration;
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_wire::local::{Lease, NO_LEASE};
+
+use crate::{
+    config::WriteLease,
+    tasks::{DiskPool, Task},
+};
+
+const TRY_AGAIN_AFTER: Duration = ms(1000);
+
+pub struct LeaseFile {
+    write: WriteLease,
+    says: Lease,
+    is_being_written: bool,
+    /// Present while it says what it should not, since a write has failed.
+    try_again_at: Option<Time>,
+}
+
+impl LeaseFile {
+    /// The file must say [`NO_LEASE`].
+    pub fn new(write: WriteLease) -> Self {
+        Self { write, says: NO_LEASE, is_being_written: false, try_again_at: None }
+    }
+
+    pub fn says(&self, lease: Lease) -> bool {
+        !self.is_being_written && self.says == lease
+    }
+
+    /// Call it at every poll: nothing happens while an earlier write is under way.
+    pub fn set(&mut self, now: Time, lease: Lease, pool: &mut dyn DiskPool) {
+        if self.says(lease) {
+            self.try_again_at = None;
+        } else if !self.is_being_written && self.try_again_at.is_none_or(|at| now >= at) {
+            self.is_being_written = true;
+            pool.submit(Task::WriteLease(self.write.clone(), lease));
+        }
+    }
+
+    pub fn finish_write(&mut self, now: Time, written: Option<Lease>) {
+        (self.says, self.is_being_written) = (written.unwrap_or(self.says), false);
+        self.try_again_at = written.is_none().then_some(now + TRY_AGAIN_AFTER);
+    }
+
+    /// Trainers could read on in a slice that they have given up, so the next epoch waits.
+    pub fn problem(&self) -> Option<String> {
+        self.try_again_at.map(|_| "cannot write its lease file; check the disk".into())
+    }
+}

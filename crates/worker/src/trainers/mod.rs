@@ -1,0 +1,452 @@
+//! The local trainers: their requests, and who still waits for an answer.
+//!
+//! Sample bytes do not pass through here. A trainer is told where they lie, and reads and hashes them itself.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `answers` | what each request is answered with |
+//! | `barrier` | which epoch each local rank has asked for |
+//! | `discards` | which samples they have let go, and what to fetch if they come back to those |
+//! | `holdings` | what they say that they were handed before the worker restarted |
+//! | `lease` | the file that says whether the released slice may still be read |
+//! | `listing` | the keys and hashes of that slice |
+//! | `lookup` | how to get its samples ready for a trainer |
+//! | `pages` | how much of a listing each trainer has been sent |
+//! | `read_wait` | how long they have waited for those |
+//! | `validation` | the requests for the validation split, which touch none of the above |
+
+mod answers;
+mod barrier;
+mod discards;
+mod holdings;
+mod lease;
+mod listing;
+mod lookup;
+mod pages;
+mod read_wait;
+mod validation;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
+use reshuffle_plan::{Portion, SampleId};
+use reshuffle_store::tasks::Listed;
+use reshuffle_wire::{
+    control::{EarlyStart, Release},
+    local::{self, Holding, Lease, NO_LEASE, Refusal, Request, Response},
+};
+
+use self::{
+    barrier::{Ask, Barrier},
+    discards::Discards,
+    holdings::Holdings,
+    lease::LeaseFile,
+    listing::{Listing, Scope},
+    lookup::{LookupPhase, SharedLookup},
+    pages::{Answer, Pages, Sent},
+    read_wait::ReadWait,
+};
+pub use self::{discards::SavedDiscards, validation::ValidationSessions};
+use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
+
+const REASSURE_EVERY: Duration = ms(250);
+/// After going through so many, the loop attends to others before it answers the next loader.
+const ENTRIES_A_TURN: usize = 50_000;
+
+pub struct TrainerSessions {
+    name: String,
+    files: TrainerFiles,
+    age_of: fn(Duration) -> Duration,
+    barrier: Barrier,
+    holdings: Holdings,
+    /// A rank may still read an earlier slice than the last release's, and has yet to say.
+    awaits_a_rank: bool,
+    lease_file: LeaseFile,
+    listing: Listing,
+    whole_slice: SharedLookup,
+    pages: Pages,
+    pub discards: Discards,
+    read_wait: ReadWait,
+    waiters: BTreeMap<LinkId, Waiter>,
+    /// The lease on the released slice that all of the above were last held against.
+    known_lease: Option<Lease>,
+    slice_use: SliceUse,
+}
+
+/// What trainers do with the released slice.
+#[derive(Clone, Copy, PartialEq)]
+enum SliceUse {
+    /// It has not been worked out yet.
+    NotBegun,
+    /// It was released early, and its stream still runs.
+    Arriving,
+    Reading,
+    /// All have asked for the coming epoch, so its samples need no keeping.
+    GivenUp,
+}
+
+struct Waiter {
+    request: Request,
+    phase: LookupPhase,
+    reassure_at: Time,
+}
+
+impl Waiter {
+    fn reads_the_slice(&self, state: &EpochState) -> bool {
+        state.leased().is_some_and(|(_, lease)| lease_in(&self.request) == Some(lease))
+    }
+}
+
+fn lease_in(request: &Request) -> Option<Lease> {
+    match *request {
+        Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
+            Some(lease)
+        }
+        _ => None,
+    }
+}
+
+impl TrainerSessions {
+    pub fn new(
+        name: String,
+        files: TrainerFiles,
+        age_of: fn(Duration) -> Duration,
+        discards: SavedDiscards,
+    ) -> Self {
+        Self {
+            name,
+            lease_file: LeaseFile::new(files.write_lease.clone()),
+            files,
+            age_of,
+            barrier: Barrier::default(),
+            holdings: Holdings::default(),
+            awaits_a_rank: false,
+            listing: Listing::default(),
+            whole_slice: SharedLookup::default(),
+            pages: Pages::default(),
+            discards: Discards::restored(discards),
+            read_wait: ReadWait::default(),
+            waiters: BTreeMap::new(),
+            known_lease: None,
+            slice_use: SliceUse::NotBegun,
+        }
+    }
+
+    /// Takes a request that may have to wait. [`Self::serve`] answers it.
+    pub fn take(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        request: Request,
+        state: Option<&EpochState>,
+        out: &mut Outbox,
+    ) {
+        self.hung_up(link);
+        if let (Request::Epoch { rank, made_at, .. }, Some(ask)) = (&request, Ask::of(&request)) {
+            if rank.index >= rank.of {
+                let line =
+                    format!("local rank {} of {} does not exist; count ranks from 0", rank.index, rank.of);
+                out.send(link, &Response::Refused(Refusal::Invalid(line)));
+                return;
+            }
+            let made_at = now.saturating_sub((self.age_of)(*made_at));
+            if state.is_some_and(|state| ask.is_met(state)) {
+                self.barrier.take_back(*rank, link);
+            } else {
+                self.barrier.ask(*rank, ask, link, made_at);
+            }
+        }
+        self.waiters
+            .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
+    }
+
+    pub fn note_holding(&mut self, holding: Holding) {
+        self.holdings.add(holding);
+    }
+
+    /// No local trainer expects to read these positions again, so their room may go to the next epoch.
+    pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
+        let is_current = state.leased().is_some_and(|(_, current)| current == lease);
+        let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
+        for &position in positions {
+            self.discards.add(position as usize, slice, cache);
+        }
+    }
+
+    pub fn hung_up(&mut self, link: LinkId) {
+        self.waiters.remove(&link);
+        self.barrier.hung_up(link);
+        self.pages.hung_up(link);
+    }
+
+    /// Returns whether a slice was being listed on the link.
+    pub fn send_next_page(&mut self, link: LinkId, cache: &SampleCache, out: &mut Outbox) -> bool {
+        let sent = self.pages.send_next(link, |sample| self.listing.settled_entry(sample, cache), out);
+        self.whole_slice.note(sent);
+        sent != Sent::Nothing
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
+        self.listing.finish_read(listed, cache);
+    }
+
+    pub fn finish_lease_write(&mut self, now: Time, written: Option<Lease>) {
+        self.lease_file.finish_write(now, written);
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.lease_file.problem()
+    }
+
+    /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
+    pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
+        self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
+    }
+
+    /// The epoch that trainers still read, after a later one was released on a request that they had taken back.
+    /// The trainers of other workers may have gone back to it too, and they need every member to ask.
+    pub fn asking_again(&self, state: &EpochState) -> Option<Portion> {
+        let (release, _) =
+            state.leased().filter(|_| state.is_behind() && self.barrier.first_ask().is_none())?;
+        (release.members == state.job.roster.members).then(|| release.portion())
+    }
+
+    /// The first position that local ranks will read, if all have asked for an early start.
+    pub fn early_start(&self) -> Option<u32> {
+        self.barrier.early_start()
+    }
+
+    /// The position in the coming slice that a stream in reading order should bring next: the first that a
+    /// read waits for, since loader processes read ahead; or before the release, the first that will be read.
+    pub fn awaited_position(&self, state: &EpochState, cache: &SampleCache) -> Option<u32> {
+        if state.goal.and(state.early_start())? == EarlyStart::Asked {
+            return self.early_start();
+        }
+        let mut reads = self.waiting_reads(state).into_iter();
+        reads.find(|&(_, sample)| cache.plan().is_on_its_way(sample)).map(|(position, _)| position)
+    }
+
+    /// After an early release, the samples that reads wait for, in training order.
+    pub fn awaited_samples(&self, state: &EpochState) -> Vec<SampleId> {
+        if !state.is_filling() {
+            return Vec::new();
+        }
+        self.waiting_reads(state).into_values().collect()
+    }
+
+    /// By position in the released slice.
+    fn waiting_reads(&self, state: &EpochState) -> BTreeMap<u32, SampleId> {
+        let reads = self.waiters.values().filter_map(|waiter| match waiter.request {
+            Request::Await { position, .. } | Request::Locate { position, .. } => {
+                Some((position, *state.released_samples()?.get(position as usize)?))
+            }
+            _ => None,
+        });
+        reads.collect()
+    }
+
+    pub fn asked_ago(&self, now: Time) -> Duration {
+        self.barrier.asked_ago(now)
+    }
+
+    /// How long trainers have waited for samples since the last release.
+    pub fn read_wait(&self, now: Time) -> Duration {
+        self.read_wait.total(now)
+    }
+
+    /// Counts the time for which a read has waited. Call it at every poll, after [`Self::serve`].
+    pub fn count_read_wait(&mut self, now: Time, state: &EpochState) {
+        let is_past_the_barrier =
+            |waiter: &Waiter| Ask::of(&waiter.request).is_none_or(|ask| ask.is_met(state));
+        self.read_wait.set(now, state.job.serial(), self.waiters.values().any(is_past_the_barrier));
+    }
+
+    /// Answers whoever can be answered, once [`Self::update_barrier`] has been called. Returns whether it stopped
+    /// early, and should be called again at once.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        state: &EpochState,
+        cache: &mut SampleCache,
+        pool: &mut dyn DiskPool,
+        out: &mut Outbox,
+    ) -> bool {
+        self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
+        if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
+            self.discards.follow(lease, slice, cache);
+        }
+        if state.is_in_effect() {
+            self.update_slice_use(state, cache);
+        } else if self.slice_use == SliceUse::GivenUp {
+            // Trainers may come back for it and leave again before the next plan, so it is given up anew then.
+            self.slice_use = SliceUse::Reading;
+        }
+        let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
+        waiters.retain(|&link, waiter| {
+            if entries >= ENTRIES_A_TURN {
+                return true;
+            }
+            let Some(answer) = self.answer(link, waiter, state, cache) else { return true };
+            entries += if let Answer::Slice(_, samples) = &answer { samples.len() } else { 0 };
+            let sent =
+                self.pages.answer(link, answer, |sample| self.listing.settled_entry(sample, cache), out);
+            self.whole_slice.note(sent);
+            false
+        });
+        self.waiters = waiters;
+        if entries < ENTRIES_A_TURN {
+            self.whole_slice.end_turn();
+        }
+        if let Some(slice) = state.released_samples() {
+            self.listing.begin_read_if_due(slice, cache, pool);
+        }
+        entries >= ENTRIES_A_TURN
+    }
+
+    /// What only this worker knows to be in the way of its waiting trainers.
+    pub fn obstacle(&self, state: &EpochState) -> Option<String> {
+        let (name, roster) = (&self.name, &state.job.roster.members);
+        let Some(first) = self.barrier.first_ask() else {
+            let mut leases = self.waiters.values().filter_map(|waiter| lease_in(&waiter.request));
+            if let Some(release) = leases.find_map(|lease| self.holdings.ahead(lease, state)) {
+                return Some(format!(
+                    "a master that has released {}; if the job has gone back, restart the trainers",
+                    release.portion()
+                ));
+            }
+            let is_unsure = state.is_unsure() && self.has_waiters();
+            return is_unsure.then(|| format!("the trainers on {name} to say which epoch they are in"));
+        };
+        let silent_ranks: Vec<_> =
+            self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
+        let missed = state.job.release_since_launch().map(Release::portion);
+        let missed = missed
+            .filter(|missed| state.leased().is_none() && first.portion == *missed && first.members.is_none());
+        if !state.is_member() {
+            Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
+        } else if self.barrier.only_strangers_have_asked()
+            && self.waiters.values().any(|it| it.reads_the_slice(state))
+        {
+            Some(format!("another program on {name} to stop asking for {}", first.portion))
+        } else if let Some(missed) = missed {
+            Some(format!("{missed} to be redone, since it was released without {name}; or ask for the next"))
+        } else if !silent_ranks.is_empty() {
+            Some(format!("local rank {} of {name} to ask for {}", silent_ranks.join(", "), first.portion))
+        } else if self.barrier.asking(roster).is_none() {
+            let members = some_of(roster.names().iter());
+            Some(format!("the membership to become the one asked for (it is {members})"))
+        } else {
+            None
+        }
+    }
+
+    /// Tells those who wait how things stand, a few times a second.
+    pub fn reassure(&mut self, now: Time, progress: impl Fn(&Self) -> local::Progress, out: &mut Outbox) {
+        if self.waiters.values().all(|waiter| now < waiter.reassure_at) {
+            return;
+        }
+        let response = Response::Waiting(progress(self));
+        for (&link, waiter) in &mut self.waiters {
+            waiter.reassure_at = now + REASSURE_EVERY;
+            out.send(link, &response);
+        }
+    }
+
+    /// Brings the barrier up to date with the master's last word, and `state` with the trainers'. This needs no plan,
+    /// so after a restart a trainer that still has its list reads on while that is worked out.
+    /// Returns whether trainers have turned to another slice, which takes a new plan.
+    pub fn update_barrier(&mut self, now: Time, state: &mut EpochState) -> bool {
+        let lease_was = state.leased().map(|(_, lease)| lease);
+        let rank = |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
+        let asking = Vec::from_iter(self.waiters.values().filter_map(rank));
+        self.awaits_a_rank = self.holdings.tell(now, &asking, &*self.files.has_had_a_slice, state);
+        self.settle_asks(now, state);
+        self.note_readers(now, state);
+        if self.barrier.all_have_asked() {
+            self.whole_slice = SharedLookup::default();
+            state.let_go_of_the_slice();
+            // What they have asked for may have been released already.
+            self.settle_asks(now, state);
+            self.note_readers(now, state);
+        }
+        if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
+            self.slice_use = SliceUse::NotBegun;
+            self.listing.clear();
+            self.barrier.holders.clear();
+            (self.whole_slice, self.pages) = Default::default();
+            for waiter in self.waiters.values_mut() {
+                waiter.phase = LookupPhase::New;
+            }
+        }
+        self.barrier.holders.extend(self.holdings.settle(state));
+        self.known_lease != lease_was
+    }
+
+    fn note_readers(&mut self, now: Time, state: &mut EpochState) {
+        if self.waiters.values().any(|waiter| waiter.reads_the_slice(state)) {
+            self.barrier.drop_strangers();
+        }
+        if self.barrier.all_have_asked() || self.awaits_a_rank {
+            return;
+        }
+        for Waiter { request, .. } in self.waiters.values() {
+            let is_met = |ask: &Ask| ask.is_met(state) && !state.may_be_misled;
+            let asked = || Ask::of(request).filter(is_met).and(state.leased());
+            if let Some(lease) = lease_in(request).or_else(|| Some(asked()?.1)) {
+                state.note_reader(lease);
+            }
+        }
+        self.settle_asks(now, state);
+    }
+
+    fn settle_asks(&mut self, now: Time, state: &EpochState) {
+        let is_removed = self.is_removed(state);
+        self.barrier.withdraw(|ask| is_removed || ask.is_met(state));
+        for (&link, Waiter { request, .. }) in &self.waiters {
+            let (Request::Epoch { rank, .. }, Some(ask)) = (request, Ask::of(request)) else { continue };
+            if ask.is_met(state) {
+                self.barrier.take_back(*rank, link);
+            } else if !is_removed {
+                // It may have been waiting for the slice before this one, which now takes a release of its own.
+                self.barrier.renew(*rank, ask, link, now);
+            }
+        }
+    }
+
+    fn is_removed(&self, state: &EpochState) -> bool {
+        state.job.roster.removed.contains(&self.name)
+    }
+
+    /// The released slice stays open until all local ranks have asked for another.
+    fn open_lease<'a>(&self, state: &'a EpochState) -> Option<(&'a Release, Lease)> {
+        state.leased().filter(|_| !self.barrier.all_have_asked())
+    }
+
+    fn update_slice_use(&mut self, state: &EpochState, cache: &mut SampleCache) {
+        let has_arrived = self.slice_use == SliceUse::Arriving && !state.is_filling();
+        if self.slice_use == SliceUse::NotBegun || has_arrived {
+            // Now, before a discard can take a sample's name with it.
+            self.listing.request(Scope::Missing);
+        }
+        if let Some(slice) = state.released_samples().filter(|_| has_arrived) {
+            self.discards.repeat(slice, cache);
+        }
+        // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
+        let asked = self.asking(state).cloned();
+        let slice_use = if state.is_filling() {
+            SliceUse::Arriving
+        } else if asked.is_some() && asked.as_ref() == state.coming() {
+            SliceUse::GivenUp
+        } else {
+            SliceUse::Reading
+        };
+        if mem::replace(&mut self.slice_use, slice_use) != slice_use && slice_use == SliceUse::GivenUp {
+            tracing::debug!(?asked, "trainers have given up their slice");
+            cache.unpin_all();
+        }
+    }
+}
