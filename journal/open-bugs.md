@@ -1,6 +1,6 @@
 # Open bugs
 
-[The known issues](../README.md#known-issues) say when each strikes and how to avoid it. Most are what a fix left over, and that fix's entry tells the rest.
+[The known issues](../docs/known-issues.md) say when each strikes and how to avoid it. Most are what a fix left over, and that fix's entry tells the rest.
 This page leads from each test in [the list](../tests/bugs/open.txt) to its cause.
 
 ## Trainers

@@ -84,7 +84,7 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 
 **The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
 
-**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
+**D28** is the [known issue](../docs/known-issues.md) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
 So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
 **The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.

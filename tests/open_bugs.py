@@ -1,7 +1,7 @@
-"""The list of open bugs, tests/bugs/open.txt, and the README's known issues, which name them.
+"""The list of open bugs, tests/bugs/open.txt, and docs/known-issues.md, which names them.
 
 python tests/open_bugs.py ENTRY ...    # strikes fixed bugs from both
-python tests/open_bugs.py              # strikes from the README whatever the list does not name
+python tests/open_bugs.py              # strikes from that page whatever the list does not name
 """
 
 import re
@@ -13,9 +13,8 @@ import pytest
 
 ROOT = Path(__file__).absolute().parents[1]
 LIST = ROOT / "tests/bugs/open.txt"
-README = ROOT / "README.md"
+PAGE = ROOT / "docs/known-issues.md"
 
-SECTION = re.compile(r"^## Known issues\n.*?(?=^## |\Z)", re.MULTILINE | re.DOTALL)
 ISSUE = re.compile(r"^(- .*) <sub>(.*)</sub>\n", re.MULTILINE)
 
 
@@ -55,10 +54,6 @@ def listed():
     return [bug for line in LIST.read_text().splitlines() if (bug := Bug.parse(line))]
 
 
-def known_issues():
-    return SECTION.search(README.read_text())[0]
-
-
 def strike(names):
     unknown = set(names) - {bug.name for bug in listed()}
     if unknown:
@@ -75,7 +70,7 @@ def strike(names):
         left = [name for name in issue[2].split(", ") if name in still_open]
         return f"{issue[1]} <sub>{', '.join(left)}</sub>\n" if left else ""
 
-    README.write_text(SECTION.sub(lambda section: ISSUE.sub(pruned, section[0]), README.read_text()))
+    PAGE.write_text(ISSUE.sub(pruned, PAGE.read_text()))
 
 
 if __name__ == "__main__":

@@ -74,9 +74,9 @@ def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
     assert ignored == {(bug.file, bug.function) for bug in BUGS if bug.is_rust}
 
 
-def test_the_readme_tells_of_every_open_bug_and_of_no_other():
-    section = open_bugs.known_issues()
-    issues = open_bugs.ISSUE.findall(section)
-    assert len(issues) == len(re.findall(r"^- ", section, re.MULTILINE)), "a known issue names no test"
+def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
+    page = open_bugs.PAGE.read_text()
+    issues = open_bugs.ISSUE.findall(page)
+    assert len(issues) == len(re.findall(r"^- ", page, re.MULTILINE)), "a known issue names no test"
     assert len(set(issues)) == len(issues)
     assert {name for _, names in issues for name in names.split(", ")} == {bug.name for bug in BUGS}
