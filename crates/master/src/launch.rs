@@ -79,7 +79,10 @@ impl Master {
     ) -> LaunchReport {
         let (roster, slot) = (&self.record.state.roster, self.workers.get(&worker));
         let is_member = roster.members.contains(&worker);
-        let known_version = slot.and_then(|slot| Some(slot.report.as_ref()?.roster_version));
+        // A command may end at once, and its folder must hold the launch by then, unless the disk refuses that.
+        let report = slot.and_then(|slot| slot.report.as_ref());
+        let saved = report.filter(|it| it.saved_roster == roster.digest() || it.problem.is_some());
+        let known_version = saved.map(|it| it.roster_version);
         let awaited = self
             .awaited_by_launch(now)
             .or_else(|| (!self.election.is_won()).then(|| "a master to lead".into()))
