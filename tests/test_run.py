@@ -256,6 +256,24 @@ def test_a_machine_with_other_settings_does_not_count(site, corpus):
     assert "1 of 2 have" in head.log.read_text()
 
 
+def test_a_launch_that_waits_for_machines_says_what_it_took_their_number_from(site, corpus):
+    machines = [
+        site.start(host, "--launch-timeout", "5s", WORLD_SIZE=4, NODE_RANK=at) for at, host in enumerate("ab")
+    ]
+    assert_refused_by_all(machines, "took $WORLD_SIZE for the number of machines")
+    assert "of 4 have; took $WORLD_SIZE" in machines[0].log.read_text().splitlines()[-1]
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("backend", ["static", "c10d"])
+def test_the_command_is_told_its_machines_rank_and_their_number(site, backend):
+    command = ["sh", "-c", "echo rank $RESHUFFLE_MACHINE_RANK of $RESHUFFLE_MACHINES"]
+    machines = site.launch("abc", command=command, PET_RDZV_BACKEND=backend)
+    assert [machine.exit_code() for machine in machines] == [0] * 3
+    ranks = [re.search(r"rank (\d) of 3", machine.log.read_text())[1] for machine in machines]
+    assert (ranks if backend == "static" else sorted(ranks)) == ["0", "1", "2"]
+
+
 @pytest.mark.parametrize("were_together", [False, True])
 def test_ranks_are_told_if_each_machine_took_itself_for_the_only_one(site, corpus, tmp_path, were_together):
     if were_together:

@@ -60,6 +60,11 @@ fn lists_and_switches_take_their_flags_forms() {
 }
 
 #[test]
+fn the_variables_of_a_kubernetes_service_are_no_settings() {
+    assert_eq!(added("run", &[("PORT", "tcp://10.0.0.1:7400")], "port = 7600").unwrap(), ["--port=7600"]);
+}
+
+#[test]
 fn flags_only_reads_nothing() {
     assert_eq!(added("worker --flags-only", &[("DISK", "1")], "not toml").unwrap(), [""; 0]);
 }

@@ -68,7 +68,7 @@ impl Launch {
             head.set_port(port);
             let patience =
                 Patience { after_success: self.args.job.evict_after, for_a_node: self.args.launch_timeout };
-            let mut machine = Head::new(&arrival, self.place.last_call, patience);
+            let mut machine = Head::new(&arrival, self.place.last_call, &self.place.note_on_count, patience);
             Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
         });
         let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;

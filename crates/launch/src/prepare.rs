@@ -162,7 +162,8 @@ impl Launch {
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
-        let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port());
+        let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port())
+            + self.place.note_on_head;
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());

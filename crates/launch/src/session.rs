@@ -173,6 +173,8 @@ impl<'a> Session<'a> {
         // Ties a checkpoint to its job.
         variables.push(("RESHUFFLE_JOB_ID", self.start.job.id.to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
+        variables.push(("RESHUFFLE_MACHINES", self.start.machines.to_string()));
+        variables.push(("RESHUFFLE_MACHINE_RANK", self.start.rank.to_string()));
         Ok(variables)
     }
 

@@ -1,51 +1,107 @@
-//! The options of `accelerate launch` that place a machine. Its settings file is not read.
+//! What `accelerate launch` says of a machine's place, on its command line and in its settings file.
 
-use std::{collections::HashMap, ffi::OsString, fmt::Display, path::Path, str::FromStr};
+use std::{fs, path::PathBuf};
 
 use anyhow::Result;
+use reshuffle_program::settings::Environment;
+use yaml_rust2::{Yaml, YamlLoader};
 
-use super::{Hints, parse};
+use super::{
+    hints::{Hints, Told},
+    options::{Options, Syntax},
+};
 
-/// Values by name, which is spelled with underscores.
-pub struct Options(HashMap<String, String>);
+pub const SYNTAX: Syntax = Syntax {
+    name: "accelerate",
+    calls: &[
+        "accelerate launch",
+        "accelerate-launch",
+        "accelerate.commands.launch",
+        "accelerate.commands.accelerate_cli launch",
+    ],
+    switches: &[
+        "cpu",
+        "debug",
+        "downcast-bf16",
+        "dynamo-use-dynamic",
+        "dynamo-use-fullgraph",
+        "dynamo-use-regional-compilation",
+        "enable-cpu-affinity",
+        "fp16",
+        "fp8-use-autocast-during-eval",
+        "module",
+        "multi-gpu",
+        "no-python",
+        "no-tpu-cluster",
+        "quiet",
+        "same-network",
+        "tpu",
+        "tpu-cluster",
+        "tpu-use-sudo",
+        "use-deepspeed",
+        "use-fsdp",
+        "use-megatron-lm",
+        "use-parallelism-config",
+    ],
+    short_switches: "mq",
+    abbreviates: false,
+};
 
-impl Options {
-    pub fn of(command: &[OsString]) -> Self {
-        let words: Vec<_> = command.iter().map(|word| word.to_string_lossy()).collect();
-        let is_program = |at: usize, name| Path::new(&*words[at]).ends_with(name);
-        let ends_launcher = |&at: &usize| {
-            is_program(at, "accelerate-launch")
-                || words[at] == "accelerate.commands.launch"
-                || words[at] == "launch" && at > 0 && is_program(at - 1, "accelerate")
-        };
-        let first = (0..words.len()).find(ends_launcher).map_or(words.len(), |at| at + 1);
-        let (mut words, mut given) = (words[first..].iter().peekable(), HashMap::new());
-        // Its switches are many and change, so a value is told from the script by its look.
-        while let Some(word) = words.next_if(|word| word.starts_with('-')) {
-            let (name, value) = word.split_once('=').unwrap_or_else(|| {
-                let value = words.next_if(|next| !next.starts_with('-') && !next.ends_with(".py"));
-                (word, value.map_or("", |value| value))
-            });
-            given.insert(name.trim_start_matches('-').replace('-', "_"), value.to_owned());
-        }
-        Self(given)
-    }
+pub struct Accelerate {
+    options: Options,
+    /// Absent if it cannot be read, which accelerate reports itself.
+    file: Option<(PathBuf, Yaml)>,
+}
 
-    fn value<T: FromStr<Err: Display>>(&self, option: &str) -> Result<Option<T>> {
-        self.0.get(option).map(|text| parse(text, &format!("accelerate's --{option}"))).transpose()
+impl Accelerate {
+    pub fn of(command: &[String], environment: Environment) -> Self {
+        let options = Options::read(&SYNTAX, command);
+        let given = options.value("config-file").ok().flatten().map(|told| told.value);
+        let path = given.or_else(|| default_file(environment)).filter(|_| options.is_called);
+        let read = |path: &PathBuf| YamlLoader::load_from_str(&fs::read_to_string(path).ok()?).ok()?.pop();
+        Self { options, file: path.and_then(|path| read(&path).map(|settings| (path, settings))) }
     }
 
     pub fn hints(&self) -> Result<Hints> {
         Ok(Hints {
-            machines: self.value("num_machines")?,
-            rank: self.value("machine_rank")?,
-            head: self.value("main_process_ip")?,
-            torch_port: self.value("main_process_port")?,
+            machines: self.options.value("num-machines")?,
+            rank: self.options.value("machine-rank")?,
+            head: self.options.value("main-process-ip")?,
+            torch_port: self.options.value("main-process-port")?,
+        })
+    }
+
+    /// A file that names no head is one for a machine alone, whatever else it holds.
+    pub fn hints_of_file(&self) -> Result<Hints> {
+        let Some((path, _)) = self.file.as_ref().filter(|_| self.setting("main_process_ip").is_some()) else {
+            return Ok(Hints::default());
+        };
+        let source = |key| format!("`{key}` in {}", path.display());
+        Ok(Hints {
+            machines: Told::parse(self.setting("num_machines").as_deref(), source("num_machines"))?,
+            rank: Told::parse(self.setting("machine_rank").as_deref(), source("machine_rank"))?,
+            head: Told::parse(self.setting("main_process_ip").as_deref(), source("main_process_ip"))?,
+            torch_port: Told::parse(
+                self.setting("main_process_port").as_deref(),
+                source("main_process_port"),
+            )?,
         })
     }
 
     /// As for torchrun, to which it passes the option on.
     pub fn assigns_ranks(&self) -> bool {
-        self.0.get("rdzv_backend").is_some_and(|backend| backend != "static")
+        let given = self.options.value("rdzv-backend").ok().flatten().map(|told| told.value);
+        given.or_else(|| self.setting("rdzv_backend")).is_some_and(|backend: String| backend != "static")
     }
+
+    fn setting(&self, key: &str) -> Option<String> {
+        let value = &self.file.as_ref()?.1[key];
+        value.as_i64().map(|number| number.to_string()).or_else(|| value.as_str().map(str::to_owned))
+    }
+}
+
+fn default_file(environment: Environment) -> Option<PathBuf> {
+    let homes = [("HF_HOME", ""), ("XDG_CACHE_HOME", "huggingface"), ("HOME", ".cache/huggingface")];
+    let home = homes.iter().find_map(|(name, below)| Some(PathBuf::from(environment(name)?).join(below)))?;
+    Some(home.join("accelerate/default_config.yaml"))
 }

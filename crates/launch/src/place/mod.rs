@@ -1,28 +1,48 @@
 //! A machine's place in a launch, as its launcher gives it: how many machines there are, which one this is, and
 //! where they meet.
 //!
-//! Each of those comes from the first source that has it: our own flags, the command line of `accelerate launch`
-//! or of torchrun, torchrun's variables, the variables that scripts commonly set for it, Slurm, and PyTorch's own
-//! variables for one process a machine. With none, the launch is this machine.
+//! Each of those comes from the first source that has it. With none, the launch is this machine.
+//!
+//! | source | module |
+//! |---|---|
+//! | our own flags | |
+//! | the options of the launcher in the command, and torchrun's variables | `accelerate`, `command`, `torchrun` |
+//! | variables that scripts commonly set for machines | `platforms` |
+//! | the tasks of Slurm or MPI | `processes` |
+//! | a cloud platform's variables | `platforms` |
+//! | PyTorch's `WORLD_SIZE` and `RANK` | `processes` |
+//! | accelerate's settings file | `accelerate` |
 
 mod accelerate;
-mod slurm;
+mod command;
+mod hints;
+mod options;
+mod platforms;
+mod processes;
 #[cfg(test)]
 mod tests;
 mod torchrun;
 
 use std::{ffi::OsString, fmt, str::FromStr, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, bail, ensure};
 use reshuffle_plan::Membership;
-use reshuffle_program::settings::Environment;
+use reshuffle_program::{logging, settings::Environment};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    accelerate::Accelerate,
+    hints::{Hints, Told},
+    processes::Tasks,
+    torchrun::Torchrun,
+};
+
+const OWN_FLAGS: &str = "give `reshuffle run` --machines N --machine-rank R --head HOST";
 const DEFAULT_PORT: u16 = 7400;
 
 #[derive(clap::Args, Clone, Default)]
 #[command(
-    next_help_heading = "Place [default: from the settings of torchrun, accelerate or Slurm; else this machine alone]"
+    next_help_heading = "Place [default: from your launcher's options and variables; else this machine alone]"
 )]
 pub struct PlaceFlags {
     /// How many machines run this line, as torchrun's --nnodes
@@ -81,6 +101,10 @@ pub struct Place {
     /// Absent if the launcher hands out ranks only later. Then the head is the machine that has its address.
     pub rank: Option<u32>,
     pub head: String,
+    /// For a wait on the other machines: what the number of machines was taken from.
+    pub note_on_count: String,
+    /// For a wait on the head: that nothing has named it, if so.
+    pub note_on_head: &'static str,
     pub master_port: u16,
     /// With fewer machines than the most, how long after the last one came the launch goes ahead.
     pub last_call: Duration,
@@ -102,79 +126,100 @@ impl JobMarks {
     }
 }
 
-/// What one source says.
-#[derive(Default)]
-struct Hints {
-    machines: Option<MachineCount>,
-    rank: Option<u32>,
-    head: Option<String>,
-    torch_port: Option<u16>,
-}
-
-impl Hints {
-    fn or(self, other: Self) -> Self {
-        Self {
-            machines: self.machines.or(other.machines),
-            rank: self.rank.or(other.rank),
-            head: self.head.or(other.head),
-            torch_port: self.torch_port.or(other.torch_port),
+impl PlaceFlags {
+    fn hints(&self) -> Hints {
+        Hints {
+            machines: self.machines.map(|count| Told::by("--machines", count)),
+            rank: self.machine_rank.map(|rank| Told::by("--machine-rank", rank)),
+            head: self.head.clone().map(|head| Told::by("--head", head)),
+            torch_port: None,
         }
     }
 }
 
 impl Place {
-    pub fn find(flags: &PlaceFlags, command: &[OsString], environment: Environment) -> Result<Self> {
-        let PlaceFlags { machines, machine_rank, head, port } = flags.clone();
-        let torchrun = torchrun::Options::of(command, environment);
-        let accelerate = accelerate::Options::of(command);
-        let usual = Hints {
-            machines: variable(environment, "NNODES")?,
-            rank: variable(environment, "NODE_RANK")?,
-            head: variable(environment, "MASTER_ADDR")?,
-            torch_port: variable(environment, "MASTER_PORT")?,
-        };
-        let one_process_each = Hints {
-            machines: variable(environment, "WORLD_SIZE")?,
-            rank: variable(environment, "RANK")?,
-            ..Hints::default()
-        };
-        let own = Hints { machines, rank: machine_rank, head, torch_port: None };
-        let launchers = accelerate.hints()?.or(torchrun.hints()?).or(usual);
+    pub fn find(flags: &PlaceFlags, command: &[OsString], inherited: Environment) -> Result<Self> {
+        let command = &Vec::from_iter(command.iter().map(|word| word.to_string_lossy().into_owned()));
+        let environment: Environment = &|name| command::assigned(command, name).or_else(|| inherited(name));
+        processes::refuse_to_run_inside_torchrun(inherited)?;
+        let (torchrun, accelerate) =
+            (Torchrun::of(command, environment), Accelerate::of(command, environment));
+        let options = accelerate.hints()?.or(command::deepspeed(command)?).or(command::fabric(command)?);
+        let launchers = options.or(torchrun.hints()?).or(platforms::of_scripts(environment)?);
         // Launchers that each stay on their machine may each have a port, if the machines meet on one of ours.
-        let is_port_shared = port.is_none() || launchers.machines != Some(MachineCount::ONE);
-        let (named, step) = (own.or(launchers), slurm::hints(environment)?);
-        // A launch is over several of Slurm's jobs only if it names its head, and has more machines than this step has tasks.
-        let is_over_jobs = named.head.is_some()
-            && named.machines.zip(step.machines).is_some_and(|(launch, step)| launch.max > step.max);
-        let slurm_job = if is_over_jobs { None } else { slurm::job(environment)? };
-        let hints = named.or(step).or(one_process_each);
-        let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
-        let torch_port = hints.torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
-        let marks = [
-            is_port_shared.then(|| format!("torchrun's port {torch_port}")),
-            torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
-            slurm_job.map(|id| format!("Slurm's job {id}")),
-        ];
+        let is_port_shared = flags.port.is_none() || launchers.count() != Some(MachineCount::ONE);
+        let (named, tasks) = (flags.hints().or(launchers), Tasks::find(environment)?);
+        if flags.machine_rank.is_none() {
+            check_one_task_a_machine(&named, &tasks)?;
+        }
+        let slurm_job = tasks.slurm_job.clone().filter(|_| !is_over_several_steps(&named, &tasks));
+        let named_rank = named.rank.clone();
+        let mut hints = named.or(tasks.hints).or(platforms::of_clouds(environment)?);
+        if hints.machines.is_none() || hints.rank.is_none() && hints.count() != Some(MachineCount::ONE) {
+            hints = hints.or(processes::of_pytorch(environment)?);
+        }
+        let Hints { machines, rank, head, torch_port } = hints.or(accelerate.hints_of_file()?);
 
-        let machines = hints.machines.unwrap_or(MachineCount::ONE);
-        let (rank, head) = if machines == MachineCount::ONE {
-            (Some(0), flags.head.clone())
-        } else {
-            (if is_ranked_later { machine_rank } else { hints.rank }, hints.head)
+        let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
+        let torch_port = torch_port.map(|told| told.value);
+        let port_in_use = torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
+        let alone = Self {
+            machines: MachineCount::ONE,
+            rank: Some(0),
+            head: flags.head.clone().unwrap_or_else(|| "127.0.0.1".into()),
+            note_on_count: String::new(),
+            note_on_head: "",
+            master_port: flags.port.unwrap_or_else(|| master_port_beside(torch_port)),
+            last_call: torchrun.last_call()?,
+            marks: JobMarks([
+                is_port_shared.then(|| format!("torchrun's port {port_in_use}")),
+                torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
+                slurm_job.map(|id| format!("Slurm's job {id}")),
+            ]),
+            torch_port,
         };
+        let Some(Told { value: machines, source }) = machines else {
+            check_is_alone(command, environment, named_rank)?;
+            return Ok(alone);
+        };
+        if machines == MachineCount::ONE {
+            return Ok(alone);
+        }
+        let rank = if is_ranked_later { flags.hints().rank } else { rank };
+        if let Some(rank) = rank.as_ref().filter(|rank| rank.value as usize >= machines.max) {
+            bail!(
+                "this machine's rank is {} by {}, and there are {machines} machines by {source}; count ranks from 0, \
+                 and count machines and not processes, or {OWN_FLAGS}",
+                rank.value,
+                rank.source
+            );
+        }
         ensure!(
-            rank.is_none_or(|rank| (rank as usize) < machines.max),
-            "this machine's rank is {}, and there are {machines} machines; count ranks from 0",
-            rank.unwrap_or(0)
+            head.is_some() || tasks.hosts.is_none_or(|hosts| hosts == 1),
+            "there are {machines} machines by {source}, and nothing says where they meet; give --head, or set \
+             MASTER_ADDR, to the host of rank 0"
         );
+        let note_on_count = format!(
+            "took {source} for the number of machines; if it counts processes, give --machines or set NNODES"
+        );
+        if source == "$WORLD_SIZE" && named_rank.is_some() {
+            logging::notice(&note_on_count);
+        }
         Ok(Self {
             machines,
-            rank,
-            head: head.unwrap_or_else(|| "127.0.0.1".into()),
-            master_port: port.unwrap_or_else(|| master_port_beside(hints.torch_port)),
-            last_call: torchrun.last_call()?,
-            marks: JobMarks(marks),
-            torch_port: hints.torch_port,
+            rank: rank.map(|told| told.value),
+            note_on_count: if flags.machines.is_some() {
+                String::new()
+            } else {
+                format!("; {note_on_count}")
+            },
+            note_on_head: if head.is_some() {
+                ""
+            } else {
+                "; if it is another machine, give --head or set MASTER_ADDR"
+            },
+            head: head.map_or_else(|| alone.head.clone(), |told| told.value),
+            ..alone
         })
     }
 
@@ -208,12 +253,49 @@ fn master_port_beside(torch_port: Option<u16>) -> u16 {
     })
 }
 
-/// An empty variable counts as unset.
-fn variable<T: FromStr<Err: fmt::Display>>(environment: Environment, name: &str) -> Result<Option<T>> {
-    let value = environment(name).filter(|value| !value.is_empty());
-    value.map(|value| parse(&value.to_string_lossy(), &format!("${name}"))).transpose()
+/// Fails if the launcher starts this line several times on a host, while the launch counts each host once.
+fn check_one_task_a_machine(named: &Hints, tasks: &Tasks) -> Result<()> {
+    let (Some(count), Some(all), Some(local_rank)) =
+        (&named.machines, tasks.hints.count(), &tasks.local_rank)
+    else {
+        return Ok(());
+    };
+    ensure!(
+        local_rank.value == 0 || count.value == MachineCount::ONE || count.value.max >= all.max,
+        "there are {} machines by {}, but this line was started {all} times, and {} is {}; start it once on each \
+         machine, as with `srun --ntasks-per-node 1` or `mpirun -N 1`",
+        count.value,
+        count.source,
+        local_rank.source,
+        local_rank.value
+    );
+    Ok(())
 }
 
-fn parse<T: FromStr<Err: fmt::Display>>(text: &str, origin: &str) -> Result<T> {
-    text.parse().map_err(|error| anyhow!("{origin} is {text:?}; {error}"))
+/// A launch takes several of Slurm's jobs only if it names its head, and this step cannot have all its machines.
+fn is_over_several_steps(named: &Hints, step: &Tasks) -> bool {
+    let Some((launch, tasks)) = named.count().zip(step.hints.count()) else { return false };
+    named.head.is_some() && launch.max != tasks.max && launch.max > step.hosts.unwrap_or(tasks.max)
+}
+
+/// Nothing has given a number of machines. Fails if there is a sign of others, since each would read the whole corpus.
+fn check_is_alone(command: &[String], environment: Environment, rank: Option<Told<u32>>) -> Result<()> {
+    if let Some(Told { value, source }) = rank.filter(|rank| rank.value > 0) {
+        bail!(
+            "{source} is {value}, and nothing says how many machines there are; set NNODES, or {OWN_FLAGS}"
+        );
+    }
+    if let Some((option, count)) = command::count_inside_script(command) {
+        let line =
+            format!("{option} is {count} inside a shell's script, which `reshuffle run` does not read");
+        let known = count.strip_prefix('$').and_then(|name| environment(name.trim_matches(['{', '}'])));
+        match known.map_or(count, |it| it.to_string_lossy().into_owned()).parse() {
+            Ok(MachineCount::ONE) => {}
+            Ok(_) => bail!("{line}; put the launcher right after `--`, or {OWN_FLAGS}"),
+            Err(_) => logging::warning(&format!(
+                "{line}, so this machine runs alone; if there are more, {OWN_FLAGS}"
+            )),
+        }
+    }
+    Ok(())
 }

@@ -1,68 +1,63 @@
 //! torchrun's options, read as it reads them: from its command line, and else from `PET_` variables.
 
-use std::{ffi::OsString, fmt::Display, path::Path, str::FromStr, time::Duration};
+use std::{fmt::Display, str::FromStr, time::Duration};
 
 use anyhow::Result;
 use reshuffle_program::settings::Environment;
 
-use super::{Hints, MachineCount, parse};
+use super::{
+    MachineCount,
+    hints::{Hints, Told, variable},
+    options::{Options, Syntax},
+};
 
 /// Of the static rendezvous, and of c10d.
 pub const DEFAULT_PORTS: [u16; 2] = [29_500, 29_400];
 const DEFAULT_LAST_CALL_S: u64 = 30;
-const PROGRAMS: [&str; 3] = ["torchrun", "torch.distributed.run", "torch.distributed.launch"];
-/// The options that take no value.
-const SWITCHES: [&str; 7] =
-    ["standalone", "m", "module", "no-python", "run-path", "use-env", "virtual-local-rank"];
+pub const SYNTAX: Syntax = Syntax {
+    name: "torchrun",
+    calls: &["torchrun", "torch.distributed.run", "torch.distributed.launch"],
+    switches: &["standalone", "module", "no-python", "run-path", "use-env", "virtual-local-rank"],
+    short_switches: "m",
+    abbreviates: true,
+};
 
-pub struct Options<'a> {
-    /// Names and values, in the order of the command line.
-    given: Vec<(String, String)>,
+pub struct Torchrun<'a> {
+    options: Options,
     environment: Environment<'a>,
 }
 
-impl<'a> Options<'a> {
-    pub fn of(command: &[OsString], environment: Environment<'a>) -> Self {
-        let is_torchrun = |word: &OsString| PROGRAMS.iter().any(|program| Path::new(word).ends_with(program));
-        let words = command.iter().skip_while(|word| !is_torchrun(word)).skip(1);
-        let (mut words, mut given) = (words.map(|word| word.to_string_lossy().into_owned()), Vec::new());
-        // The first word that is no option is the script, and the rest are the script's own.
-        while let Some(word) = words.next().filter(|word| word.starts_with('-') && word != "--") {
-            let (name, value) =
-                word.split_once('=').map_or((&*word, None), |(name, value)| (name, Some(value)));
-            let name = name.trim_start_matches('-').replace('_', "-");
-            let value = match value {
-                Some(value) => value.to_owned(),
-                None if SWITCHES.iter().any(|switch| stands_for(&name, switch)) => "1".into(),
-                None => words.next().unwrap_or_default(),
-            };
-            given.push((name, value));
+impl<'a> Torchrun<'a> {
+    pub fn of(command: &[String], environment: Environment<'a>) -> Self {
+        Self { options: Options::read(&SYNTAX, command), environment }
+    }
+
+    fn value<T: FromStr<Err: Display>>(&self, option: &str) -> Result<Option<Told<T>>> {
+        match self.options.value(option)? {
+            None => {
+                variable(self.environment, &[&format!("PET_{}", option.to_uppercase().replace('-', "_"))])
+            }
+            given => Ok(given),
         }
-        Self { given, environment }
     }
 
     fn text(&self, option: &str) -> Option<String> {
-        let given = self.given.iter().rev().find(|(name, _)| stands_for(name, option));
-        let variable = || (self.environment)(&format!("PET_{}", option.to_uppercase().replace('-', "_")));
-        let text = given.map(|(_, value)| value.clone()).or_else(|| variable()?.into_string().ok());
-        text.filter(|text| !text.is_empty())
-    }
-
-    fn value<T: FromStr<Err: Display>>(&self, option: &str) -> Result<Option<T>> {
-        self.text(option).map(|text| parse(&text, &format!("torchrun's --{option}"))).transpose()
+        Some(self.value(option).ok()??.value)
     }
 
     pub fn hints(&self) -> Result<Hints> {
-        if self.text("standalone").is_some_and(|value| value != "0") {
-            return Ok(Hints { machines: Some(MachineCount::ONE), ..Hints::default() });
+        if let Some(standalone) = self.value::<String>("standalone")?.filter(|told| told.value != "0") {
+            return Ok(Hints { machines: Some(standalone.map(|_| MachineCount::ONE)), ..Hints::default() });
         }
-        let (head, torch_port) = match self.text("rdzv-endpoint") {
-            Some(endpoint) => {
-                let (host, port) = split_endpoint(&endpoint);
-                let port = port.map(|port| parse(port, "the port of torchrun's --rdzv-endpoint"));
-                (Some(host.to_owned()), port.transpose()?)
+        let (head, torch_port) = match self.value::<String>("rdzv-endpoint")? {
+            Some(Told { value, source }) => {
+                let (host, port) = split_endpoint(&value);
+                (
+                    Some(Told::by(&source, host.to_owned())),
+                    Told::parse(port, format!("the port of {source}"))?,
+                )
             }
-            None => (self.text("master-addr"), self.value("master-port")?),
+            None => (self.value("master-addr")?, self.value("master-port")?),
         };
         Ok(Hints { machines: self.value("nnodes")?, rank: self.value("node-rank")?, head, torch_port })
     }
@@ -81,14 +76,9 @@ impl<'a> Options<'a> {
         let settings = self.text("rdzv-conf").unwrap_or_default();
         let seconds =
             settings.split(',').find_map(|setting| setting.trim().strip_prefix("last_call_timeout="));
-        let seconds = seconds.map(|seconds| parse(seconds, "torchrun's last_call_timeout")).transpose()?;
-        Ok(Duration::from_secs(seconds.unwrap_or(DEFAULT_LAST_CALL_S)))
+        let seconds = Told::parse(seconds, "torchrun's last_call_timeout".into())?;
+        Ok(Duration::from_secs(seconds.map_or(DEFAULT_LAST_CALL_S, |told| told.value)))
     }
-}
-
-/// Python lets a long option be cut short, and `--nnode` is common.
-fn stands_for(name: &str, option: &str) -> bool {
-    name == option || name.len() > 1 && option.starts_with(name)
 }
 
 /// Takes `host`, `host:port`, `[::1]` and `[::1]:port`.

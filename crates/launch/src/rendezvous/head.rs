@@ -34,6 +34,7 @@ pub struct Head {
     settings: Settings,
     marks: JobMarks,
     last_call: Duration,
+    note_on_count: String,
     patience: Patience,
     callers: BTreeMap<LinkId, Caller>,
     last_arrival_at: Time,
@@ -50,13 +51,14 @@ enum Phase {
 }
 
 impl Head {
-    pub fn new(own: &Arrival, last_call: Duration, patience: Patience) -> Self {
+    pub fn new(own: &Arrival, last_call: Duration, note_on_count: &str, patience: Patience) -> Self {
         Self {
             own: own.incarnation,
             clock: AwakeClock::default(),
             settings: own.settings.clone(),
             marks: own.marks.clone(),
             last_call,
+            note_on_count: note_on_count.into(),
             patience,
             callers: BTreeMap::new(),
             last_arrival_at: Time::ZERO,
@@ -139,7 +141,7 @@ impl Head {
         }
         let (count, wanted) = (machines.len(), self.settings.machines);
         if count < wanted.min || count < wanted.max && now < self.last_arrival_at + self.last_call {
-            let line = format!("machines to run this line: {count} of {wanted} have");
+            let line = format!("machines to run this line: {count} of {wanted} have{}", self.note_on_count);
             answers.extend(machines.iter().map(|(link, _)| (*link, FromHead::Wait(line.clone()))));
             return Ok(None);
         }
@@ -264,7 +266,7 @@ fn participants(
     let beside_masters: Vec<_> = (0..machines.len()).filter(has_master).map(|at| names[at].clone()).collect();
 
     let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
-    let participants = each.map(|(((arrival, worker), address), roles)| {
+    let participants = each.enumerate().map(|(rank, (((arrival, worker), address), roles))| {
         let (members, masters, follows) = (members.clone(), masters.clone(), follows.clone());
         let start = Start {
             launch,
@@ -276,6 +278,8 @@ fn participants(
             head,
             follows,
             handovers: Vec::new(),
+            machines: machines.len(),
+            rank,
             worker,
             address,
             roles,

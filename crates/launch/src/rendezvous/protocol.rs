@@ -322,7 +322,12 @@ pub struct Start {
     /// See [`Roll::handovers`].
     #[serde(default)]
     pub handovers: Vec<String>,
-    /// These are the machine's own.
+    /// How many machines there are, this one included.
+    #[serde(default)]
+    pub machines: usize,
+    /// These are the machine's own. Its rank is below `machines`, and is the launcher's if that gives one to all.
+    #[serde(default)]
+    pub rank: usize,
     pub worker: String,
     pub address: IpAddr,
     pub roles: Roles,

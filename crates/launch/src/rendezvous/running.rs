@@ -276,7 +276,10 @@ impl Running {
                 candidates.find(is_free).expect("candidates never run out")
             }
         };
+        let is_free = |rank: &usize| self.machines.values().all(|machine| machine.start.rank != *rank);
         let mut start = Start {
+            machines: self.machines.len() + 1,
+            rank: (0..self.machines.len()).find(is_free).unwrap_or(self.machines.len()),
             worker,
             address: arrival.address,
             roles: Roles::default(),

@@ -57,7 +57,7 @@ impl Meeting {
     fn headed_by(machines: &'static str, own: &Arrival) -> Self {
         let patience =
             Patience { after_success: Duration::from_secs(600), for_a_node: Duration::from_secs(900) };
-        let head = Head::new(own, LAST_CALL, patience);
+        let head = Head::new(own, LAST_CALL, "", patience);
         Self { machines, head, out: Outbox::default(), now: Time::from_secs(1) }
     }
 

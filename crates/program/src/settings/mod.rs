@@ -134,11 +134,20 @@ fn conflict(command: &Command, one: &Arg, other: &Arg) -> bool {
     one == other || excludes(one, other) || excludes(other, one)
 }
 
-/// The flag's variable and its value. An empty one counts as unset, as shells and unit files make them so
-/// easily.
+/// A variable's value, unless no user has meant it. Shells and unit files easily make empty ones. And for each Service
+/// in its namespace, Kubernetes gives a pod `NAME_PORT=tcp://ADDRESS:PORT`.
+pub fn user_variable(environment: Environment, name: &str) -> Option<OsString> {
+    let is_of_a_service = |value: &OsString| {
+        let scheme = value.to_str().and_then(|text| text.split_once("://"));
+        name.ends_with("_PORT") && matches!(scheme, Some(("tcp" | "udp" | "sctp", _)))
+    };
+    environment(name).filter(|value| !value.is_empty() && !is_of_a_service(value))
+}
+
+/// The flag's variable and its value.
 fn variable(flag_name: &str, environment: Environment) -> Option<(String, OsString)> {
     let name = format!("RESHUFFLE_{}", flag_name.to_uppercase().replace('-', "_"));
-    environment(&name).filter(|value| !value.is_empty()).map(|value| (name, value))
+    user_variable(environment, &name).map(|value| (name, value))
 }
 
 fn from_environment(flag: &Arg, environment: Environment) -> Option<Setting> {
