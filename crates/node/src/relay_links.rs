@@ -118,11 +118,13 @@ impl<S> Relay<S> {
     }
 }
 
-impl<S: Default> RelayLinks<S> {
-    pub fn new() -> Self {
+impl<S> Default for RelayLinks<S> {
+    fn default() -> Self {
         Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new(), peer: Role::Relay }
     }
+}
 
+impl<S: Default> RelayLinks<S> {
     /// Hangs up on all, and expects this role of those that are listed from now on.
     pub fn start_over(&mut self, peer: Role, out: &mut Outbox) {
         self.relays.extend(self.overheard.drain(..).map(|(_, relay)| relay));
@@ -320,7 +322,7 @@ mod tests {
 
     /// If the relay twice hangs up so long after a ping.
     fn tries_small_packets(unanswered_for: Duration) -> bool {
-        let (mut links, out, mut now) = (RelayLinks::<()>::new(), &mut Outbox::default(), Time::ZERO);
+        let (mut links, out, mut now) = (RelayLinks::<()>::default(), &mut Outbox::default(), Time::ZERO);
         links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], out);
         for link in [1, 2].map(LinkId) {
             links.poll(now, out, || ToRelay::Ping, |_| true);

@@ -74,7 +74,7 @@ impl Window {
 
 impl RelayTransport {
     pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, relays: RelayLinks::new(), events: VecDeque::new(), stream_bursts: 0 }
+        Self { incarnation, relays: RelayLinks::default(), events: VecDeque::new(), stream_bursts: 0 }
     }
 
     /// Hands back what had yet to cross a relay that is gone, so that it can go through another.

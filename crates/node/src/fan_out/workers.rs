@@ -98,6 +98,10 @@ impl Workers {
         self.queues.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
     /// Makes a queue full at about so many bytes, if that is less than usual.
     pub fn limit_queues(&mut self, full_bytes: u64) {
         self.max_long_queue_bytes =

@@ -92,7 +92,7 @@ impl Request {
 impl Upstream {
     pub fn new() -> Self {
         Self {
-            links: RelayLinks::new(),
+            links: RelayLinks::default(),
             last_request: 0,
             early_start: None,
             ended_on_purpose_up_to: 0,
