@@ -70,7 +70,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_a_joiner_that_is_the_only_member_redoes_no_epoch_unless_it_names_the_membership` | A joiner's plain request for the current epoch waits for a redo, and only the earlier members hold that back. With none left, the other answer is to wait until the timeout, so it has not been changed. |
 | `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` | Workers that call only the standby [may be processes that were replaced](bug-a-leader-out-of-reach-kept-its-lease.md). A fix was undone for that. |
 | `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` | It [looks like the next run in an emptied etcd](bug-a-snapshot-from-before-the-job.md), which a standby that was left over must not overwrite. A fix was undone for that. |
-| `a_control_message_shows_any_flipped_bit` | They have [no checksum of their own](bug-a-flipped-bit-stalled-a-job.md). |
 | `wiped_first_members_leave_a_master_that_has_guessed_for_the_one_that_leads_their_job` | They [cannot be told from a new job's workers](bug-a-new-jobs-workers-served-an-old-one.md) whose names an earlier job misses. |
 | `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down`, `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` | All workers hold one key, so [a thief looks like a replacement](bug-stolen-name.md). |
 | `a_master_may_ignore_a_forged_release_of_an_earlier_generation` | The judge [takes a forged hello at its word](bug-forged-records.md#the-judge-believed-a-forgery), and does not know that a generation overrules releases. The master is right. |

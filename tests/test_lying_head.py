@@ -4,6 +4,7 @@ import json
 import socket
 import struct
 import time
+import zlib
 
 import msgpack
 import pytest
@@ -24,12 +25,13 @@ def lead(site, host, roles, lie, earlier_jobs=()):
 
         def receive():
             body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
-            return body[:2], msgpack.unpackb(body[2:])
+            return body[:2], msgpack.unpackb(body[2:-4])
 
         version, arrival = receive()
 
         def send(message):
             body = version + msgpack.packb(message)
+            body += struct.pack("<I", zlib.crc32(body))
             link.sendall(struct.pack("<I", len(body)) + body)
 
         last = arrival["Arrive"][0]["last"]

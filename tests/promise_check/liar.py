@@ -11,6 +11,7 @@ import random
 import ssl
 import struct
 import sys
+import zlib
 from pathlib import Path
 
 import msgpack
@@ -41,9 +42,10 @@ async def pump(reader, writer, lies):
         while True:
             body = await reader.readexactly(struct.unpack("<I", await reader.readexactly(4))[0])
             if lies and b"Hello" in body[:10]:
-                hello = msgpack.unpackb(body[2:], strict_map_key=False)
+                hello = msgpack.unpackb(body[2:-4], strict_map_key=False)
                 lie = falsified(hello, random.Random(me["seed"]))
                 body = body[:2] + msgpack.packb(lie)
+                body += struct.pack("<I", zlib.crc32(body))
                 print(f"lied: {lie}", flush=True)
             writer.write(struct.pack("<I", len(body)) + body)
             await writer.drain()

@@ -260,7 +260,7 @@ fn a_probe_is_answered_behind_the_stream_even_if_more_of_that_comes_after_it() {
 /// A sender pings only a relay that has gone quiet, and a relay hangs up on a sender that has.
 #[test]
 fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
-    let (mut relay, mut links) = (relay(), RelayLinks::<()>::new());
+    let (mut relay, mut links) = (relay(), RelayLinks::<()>::default());
     links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], &mut Outbox::default());
     relay.senders.add(Time::ZERO, SENDER, 2);
     let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());

@@ -17,9 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     election::{Poll, RollCall, Standing, Voided, Voter},
     frame::Incarnation,
-    message::{DecodeError, Message, read_named, write_named},
+    message::{DecodeError, Message, read_control, write_control},
     status::{CorpusPaths, LaunchReport, Status},
-    version,
 };
 pub use crate::{
     job_state::{JobState, Launch, LaunchId, Progress, Release, Roster, RosterKey, RunId, Seal, Term},
@@ -387,22 +386,20 @@ impl Directive {
 
 impl Message for ToMaster {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(version::NODES.header());
-        write_named(self, out);
+        write_control(self, out);
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_named(version::NODES.strip_header(body)?)
+        read_control(body)
     }
 }
 
 impl Message for FromMaster {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(version::NODES.header());
-        write_named(self, out);
+        write_control(self, out);
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_named(version::NODES.strip_header(body)?)
+        read_control(body)
     }
 }

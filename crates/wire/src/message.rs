@@ -3,16 +3,17 @@
 //!
 //! | link | body |
 //! |---|---|
-//! | to and from the master | a [version](crate::version), then MessagePack with named fields, which can gain fields |
+//! | to and from the master | a [version](crate::version), MessagePack with named fields, and the CRC-32 of both |
 //! | to and from a relay | postcard, since every burst pays for these bytes. Only the hello has a version |
 //! | between trainer and worker | a version, then postcard |
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::version::OtherVersion;
+use crate::version::{self, OtherVersion};
 
 pub const LENGTH_BYTES: usize = 4;
+pub const CHECKSUM_BYTES: usize = 4;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// Bounds the stack that skipping an unknown field takes. Our own messages nest less than half as deep.
 const MAX_NESTING: usize = 32;
@@ -71,16 +72,31 @@ pub fn body_length(prefix: [u8; LENGTH_BYTES]) -> Result<usize, Malformed> {
     Some(u32::from_le_bytes(prefix) as usize).filter(|&n| n <= MAX_MESSAGE_BYTES).ok_or(Malformed("length"))
 }
 
-pub fn write_named(value: &impl Serialize, out: &mut Vec<u8>) {
+/// Writes the body of a control message. It has a checksum, since TCP's is weak and a proxy computes that anew.
+pub fn write_control(value: &impl Serialize, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend(version::NODES.header());
     rmp_serde::encode::write_named(out, value).expect("writing to a Vec cannot fail");
+    out.extend(checksum(&out[start..]));
 }
 
-/// Skips the fields that `T` does not have.
-pub fn read_named<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
-    let mut decoder = rmp_serde::Deserializer::new(&mut bytes);
+/// Reads the body of a control message, and skips the fields that `T` does not have.
+pub fn read_control<T: DeserializeOwned>(body: &[u8]) -> Result<(T, &[u8]), DecodeError> {
+    // The version comes first, since another version may have no checksum.
+    let (mut fields, _) = version::NODES
+        .strip_header(body)?
+        .split_last_chunk()
+        .filter(|(_, sum)| **sum == checksum(&body[..body.len() - CHECKSUM_BYTES]))
+        .ok_or(Malformed("message: its checksum is wrong"))?;
+    let mut decoder = rmp_serde::Deserializer::new(&mut fields);
     decoder.set_max_depth(MAX_NESTING);
     let value = T::deserialize(&mut decoder).map_err(|_| Malformed("message"))?;
-    Ok((value, bytes))
+    Ok((value, fields))
+}
+
+/// The checksum that follows these bytes in a control message.
+pub fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    crc32fast::hash(bytes).to_le_bytes()
 }
 
 pub(crate) fn write_compact(value: &impl Serialize, out: &mut Vec<u8>) {

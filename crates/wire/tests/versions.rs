@@ -35,6 +35,11 @@ fn rewritten(message: &impl Message, change: &impl Fn(&mut Vec<(Value, Value)>))
     let mut value = rmpv::decode::read_value(&mut &body.split_off(HEADER_BYTES)[..]).unwrap();
     visit(&mut value, change);
     rmpv::encode::write_value(&mut body, &value).unwrap();
+    with_checksum(body)
+}
+
+fn with_checksum(mut body: Vec<u8>) -> Vec<u8> {
+    body.extend(message::checksum(&body));
     body
 }
 
@@ -93,12 +98,11 @@ fn an_unknown_field_cannot_exhaust_the_stack() {
     // A map of one field, `x`, which holds a million lists or maps inside each other.
     for opening in [&b"\x91"[..], b"\x81\x00"] {
         let body = [&version::NODES.header()[..], b"\x81\xa1x", &opening.repeat(1_000_000), &[0]].concat();
-        assert_eq!(message::decode::<FromMaster>(&body), Err(Malformed("message").into()));
+        assert_eq!(message::decode::<FromMaster>(&with_checksum(body)), Err(Malformed("message").into()));
     }
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_control_message_shows_any_flipped_bit() {
     fn check<M: Message>(message: M) {
         let body = body_of(&message);

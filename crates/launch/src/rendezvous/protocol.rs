@@ -10,8 +10,7 @@ use reshuffle_plan::{DiskLimit, JobId, Membership, SchemeKind};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
-    message::{DecodeError, Message, read_named, write_named},
-    version,
+    message::{DecodeError, Message, read_control, write_control},
 };
 use serde::{Deserialize, Serialize};
 
@@ -355,12 +354,11 @@ macro_rules! versioned_message {
     ($type:ty) => {
         impl Message for $type {
             fn write(&self, out: &mut Vec<u8>) {
-                out.extend(version::NODES.header());
-                write_named(self, out);
+                write_control(self, out);
             }
 
             fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-                read_named(version::NODES.strip_header(body)?)
+                read_control(body)
             }
         }
     };

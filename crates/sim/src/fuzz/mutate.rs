@@ -1,6 +1,9 @@
 //! Changes that know how numbers are encoded, so that a message mostly still parses and then lies.
 
-use reshuffle_wire::version::{self, HEADER_BYTES};
+use reshuffle_wire::{
+    message::{CHECKSUM_BYTES, checksum},
+    version::{self, HEADER_BYTES},
+};
 use rmpv::Value;
 
 use super::{compact, join, split};
@@ -33,14 +36,16 @@ pub fn mutate(input: &[u8], seed: u64) -> Vec<u8> {
 }
 
 fn change(piece: &mut Vec<u8>, random: &mut Random) {
-    match control_message_in(piece) {
-        Some((start, mut message)) if !random.one_in(6) => {
-            change_value(&mut message, random);
-            piece.truncate(start);
-            rmpv::encode::write_value(piece, &message).expect("writing to a Vec cannot fail");
-        }
-        _ => change_bytes(piece, random),
+    let Some((start, mut value)) = control_message_in(piece) else { return change_bytes(piece, random) };
+    if random.one_in(6) {
+        piece.truncate(piece.len() - CHECKSUM_BYTES);
+        change_bytes(piece, random);
+    } else {
+        change_value(&mut value, random);
+        piece.truncate(start);
+        rmpv::encode::write_value(piece, &value).expect("writing to a Vec cannot fail");
     }
+    piece.extend(checksum(piece.get(start - HEADER_BYTES..).unwrap_or_default()));
 }
 
 /// The MessagePack of the control message that ends the piece, if one does, and where that starts.
@@ -49,7 +54,7 @@ fn control_message_in(piece: &[u8]) -> Option<(usize, Value)> {
         let (before, mut rest) = piece.split_at_checked(start)?;
         let has_header = before.ends_with(&version::NODES.header());
         let message = has_header.then(|| rmpv::decode::read_value(&mut rest))?.ok()?;
-        rest.is_empty().then_some((start, message))
+        (rest.len() == CHECKSUM_BYTES).then_some((start, message))
     })
 }
 
