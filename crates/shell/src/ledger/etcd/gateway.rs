@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use super::resolver::MemberResolver;
 
 const CONNECT_WITHIN: Duration = Duration::from_millis(700);
+const MOST_QUOTED_CHARACTERS: usize = 200;
 
 pub struct Gateway {
     http: Client,
@@ -112,9 +113,13 @@ impl Gateway {
         let known = token().clone();
         let Some(login) = &self.login else { return self.post(member, method, request, None, timeout) };
         if known.is_some() {
-            match self.post(member, method, request, known.as_deref(), timeout) {
-                Err(Failure::NeedsLogin(_)) => {}
-                outcome => return outcome,
+            let outcome = self.post(member, method, request, known.as_deref(), timeout);
+            // Some releases of etcd answer a lapsed token by hanging up or not at all, so any failure ends the token.
+            if outcome.is_err() {
+                token().take_if(|current| Some(&*current) == known.as_ref());
+            }
+            if !matches!(outcome, Err(Failure::NeedsLogin(_))) {
+                return outcome;
             }
         }
         let answer = match self.post(member, "auth/authenticate", login, None, timeout) {
@@ -145,18 +150,37 @@ impl Gateway {
                 cause if error.is_connect() => Failure::NotSent(cause),
                 cause => Failure::Other(cause),
             })?;
-        let answer: Value = serde_json::from_slice(&body)
-            .map_err(|_| Failure::Other(format!("its answer ({status}) is not that of etcd 3.4 or later")))?;
-        let message = answer["message"].as_str().or(answer["error"]["message"].as_str());
-        match message.map(str::to_owned) {
-            None if status.is_success() => Ok(answer),
-            None => Err(Failure::Other(status.to_string())),
-            Some(line) if status == StatusCode::UNAUTHORIZED || line.contains("auth store is old") => {
-                Err(Failure::NeedsLogin(line))
+        parse_answer(status, &body).map_err(|line| {
+            match status == StatusCode::UNAUTHORIZED || line.contains("auth store is old") {
+                true => Failure::NeedsLogin(line),
+                false => Failure::Other(line),
             }
-            Some(line) => Err(Failure::Other(line)),
-        }
+        })
     }
+}
+
+/// The answer's JSON, or the reason for a refusal in the server's own words. Those come as JSON from etcd itself, and
+/// as plain text from its gateway or from a proxy.
+fn parse_answer(status: StatusCode, body: &[u8]) -> Result<Value, String> {
+    let answer: Value = serde_json::from_slice(body).unwrap_or_default();
+    let message = [&answer["message"], &answer["error"]["message"], &answer["error"]];
+    let line = match message.into_iter().find_map(Value::as_str) {
+        Some(message) => one_line(message),
+        None if status.is_success() && answer.is_object() => return Ok(answer),
+        None => format!("it answers {status}: {:?}", one_line(&String::from_utf8_lossy(body))),
+    };
+    let remedy = if line.contains("CommonName") {
+        "; with logins enabled, etcd's HTTP gateway takes only a client certificate that has no common name"
+    } else if !answer.is_object() && (status.is_success() || status == StatusCode::NOT_FOUND) {
+        "; that is not the client URL of etcd 3.4 or later, or its gateway is turned off"
+    } else {
+        ""
+    };
+    Err(line + remedy)
+}
+
+fn one_line(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(MOST_QUOTED_CHARACTERS).collect()
 }
 
 fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
@@ -173,8 +197,12 @@ fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
         None if !uses_tls => builder = builder.tls_certs_only([]),
         None => {}
     }
-    if let Some((certificate, key)) = file("ETCDCTL_CERT")?.zip(file("ETCDCTL_KEY")?) {
-        builder = builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n'))?);
+    match (file("ETCDCTL_CERT")?, file("ETCDCTL_KEY")?) {
+        (Some(certificate), Some(key)) => {
+            builder = builder.identity(Identity::from_pem(&[certificate, key].join(&b'\n'))?);
+        }
+        (None, None) => {}
+        _ => return Err("a client certificate needs both its file and its key".into()),
     }
     Ok(builder.build()?)
 }
@@ -196,4 +224,62 @@ pub fn from_base64(field: &Value) -> Vec<u8> {
 /// Decodes a 64-bit number. The gateway sends those as strings, and leaves out zero.
 pub fn parse_u64(field: &Value) -> u64 {
     field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Read, Write},
+        net::TcpListener,
+        thread,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_refusal_is_given_in_the_servers_words() {
+        for (status, body, expected) in [
+            (400, "CommonName of client sending a request will be ignored\n", "no common name"),
+            (400, r#"{"message": "CommonName of client"}"#, "no common name"),
+            (400, "Client sent an HTTP request to an HTTPS server.\n", "to an HTTPS server"),
+            (403, r#"{"error": "permission denied"}"#, "permission denied"),
+            (200, r#"{"error": {"message": "no leader"}}"#, "no leader"),
+            (503, "<html>\n  no healthy upstream</html>", "<html> no healthy upstream"),
+            (502, "", "502 Bad Gateway"),
+        ] {
+            let line = parse_answer(StatusCode::from_u16(status).unwrap(), body.as_bytes()).unwrap_err();
+            assert!(line.contains(expected) && !line.contains("3.4") && !line.contains('\n'), "{line}");
+        }
+        for status in [StatusCode::NOT_FOUND, StatusCode::OK] {
+            let line = parse_answer(status, &[b'x'; 5000]).unwrap_err();
+            assert!(line.contains("etcd 3.4 or later") && line.len() < 400, "{line}");
+        }
+    }
+
+    /// Serves five requests. Each token is good for one of them, and a lapsed one gets no answer.
+    fn serve_tokens_that_lapse(listener: &TcpListener) {
+        let mut is_valid = false;
+        for stream in listener.incoming().take(5) {
+            let mut reader = BufReader::new(stream.unwrap());
+            let head: Vec<_> =
+                (&mut reader).lines().map(Result::unwrap).take_while(|it| !it.is_empty()).collect();
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+            reader.read_exact(&mut vec![0; length.parse().unwrap()]).unwrap();
+            let is_login = head[0].contains("authenticate");
+            if std::mem::replace(&mut is_valid, is_login) || is_login {
+                let answer = b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{\"token\": \"t\"}";
+                reader.get_mut().write_all(answer).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn a_token_that_gets_no_answer_is_replaced() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let members = vec![format!("http://{}", listener.local_addr().unwrap())];
+        thread::spawn(move || serve_tokens_that_lapse(&listener));
+        let gateway = Gateway { login: Some(json!({})), ..Gateway::new(members).unwrap() };
+        let succeeds = || gateway.call("kv/range", &json!({}), Duration::from_secs(30)).is_ok();
+        assert_eq!([succeeds(), succeeds(), succeeds()], [true, false, true]);
+    }
 }
