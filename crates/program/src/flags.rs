@@ -324,6 +324,24 @@ impl DiskFlags {
     }
 }
 
+#[derive(clap::Args, Clone, Debug, Default)]
+pub struct JobNameFlag {
+    /// The job's name, the same on all its machines. Nodes of different names never work together
+    #[arg(id = "job", long = "job", value_name = "NAME", value_parser = job_name)]
+    name: Option<String>,
+}
+
+impl JobNameFlag {
+    pub fn name(&self) -> Option<&str> {
+        self.name.as_deref()
+    }
+
+    /// The same flag again, for a node's command line.
+    pub fn to_args(&self) -> Vec<String> {
+        to_args([("--job", self.name.clone())])
+    }
+}
+
 #[derive(clap::Args, Clone, Debug)]
 pub struct EtcdFlag {
     /// Elect the master and keep the job record in this etcd: its members' URLs, separated by commas.
@@ -373,6 +391,14 @@ pub fn named_workers(text: &str) -> Result<Membership, String> {
 
 pub fn node_name(text: &str) -> Result<String, String> {
     Membership::check_name(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
+}
+
+/// Accepts only what is safe as a folder's name, in a key of etcd, and as a flag's value.
+pub fn job_name(text: &str) -> Result<String, &'static str> {
+    let is_plain = Membership::check_name(text).is_ok() && !text.starts_with('-');
+    is_plain
+        .then(|| text.to_owned())
+        .ok_or("write 1 to 128 letters, digits, '-', '_' or '.', and begin with neither '-' nor '.'")
 }
 
 pub fn address(text: &str) -> Result<String, &'static str> {
