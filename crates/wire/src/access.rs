@@ -57,6 +57,7 @@ pub struct Permission {
     pub roles: &'static [Role],
 }
 
+const ACT_AS_MASTER: Permission = Permission { act: "act as a master", roles: &[Role::Master] };
 const ACT_AS_WORKER: Permission = Permission { act: "act as a worker", roles: &[Role::Worker] };
 const ACT_AS_SENDER: Permission = Permission { act: "act as a sender", roles: &[Role::Sender] };
 const ACT_AS_RELAY: Permission = Permission { act: "act as a relay", roles: &[Role::Relay] };
@@ -105,7 +106,9 @@ pub fn check(caller: Role, listener: Role, body: &[u8]) -> Result<(), Forbidden>
 fn longest_message_bytes(caller: Role, listener: Role) -> usize {
     match (caller, listener) {
         // These list workers, or carry samples.
-        (Role::Worker | Role::Operator, Role::Master) | (Role::Sender, Role::Relay) => MAX_MESSAGE_BYTES,
+        (Role::Worker | Role::Operator | Role::Master, Role::Master) | (Role::Sender, Role::Relay) => {
+            MAX_MESSAGE_BYTES
+        }
         (Role::Worker, _) | (Role::Sender | Role::Relay, Role::Master) => 1 << 20,
         _ => 16 << 10,
     }
@@ -116,7 +119,7 @@ fn longest_message_bytes(caller: Role, listener: Role) -> usize {
 pub fn needed_at_master(message: &ToMaster) -> Permission {
     match message {
         ToMaster::Hello { role, .. } => match **role {
-            control::RoleInfo::Worker { .. } => ACT_AS_WORKER,
+            control::RoleInfo::Worker(_) => ACT_AS_WORKER,
             control::RoleInfo::Sender { .. } => ACT_AS_SENDER,
             control::RoleInfo::Relay { .. } => ACT_AS_RELAY,
         },
@@ -126,16 +129,18 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::NeedsPage { .. }
         | ToMaster::Pong { .. }
         | ToMaster::AskLaunch { .. }
-        | ToMaster::Vote { .. } => ACT_AS_WORKER,
-        ToMaster::AskStanding { .. } | ToMaster::Leaving { .. } => CHOOSE_MASTER,
+        | ToMaster::Vote(_) => ACT_AS_WORKER,
+        ToMaster::AskLedger { .. } | ToMaster::Ballot(_) => ACT_AS_MASTER,
+        ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
         ToMaster::Sender(_) | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) | ToMaster::NextPage => {
             ACT_AS_SENDER
         }
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
-        ToMaster::ChangeMembers { .. } | ToMaster::TakeIn { .. } | ToMaster::EndLaunch { .. } => {
-            CHANGE_MEMBERS
-        }
+        ToMaster::Init
+        | ToMaster::ChangeMembers { .. }
+        | ToMaster::TakeIn { .. }
+        | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
     }
 }
 

@@ -6,23 +6,25 @@
 //! removing a field, adding a variant, or adding a field that a reader must not miss needs a new
 //! [version](crate::version::NODES).
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
+pub use reshuffle_agreement::{BallotNumber, Generation, LaunchId, MasterId, RunId, Seal, Term};
 use reshuffle_plan::{
-    Checkpoint, CheckpointId, DiskLimit, Epoch, JobId, JobSpec, Membership, Needs, Pace, Portion, Stream,
-    WorkerIx,
+    Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    election::{Poll, RollCall, Standing, Voided, Voter},
+    ballot::{FromHolder, LedgerReport, Standing, ToHolder},
     frame::Incarnation,
     message::{DecodeError, Message, read_named, write_named},
+    patch::Patch,
+    record::{HolderSummary, JobName, RecordLabel},
     status::{CorpusPaths, LaunchReport, Status},
     version,
 };
 pub use crate::{
-    job_state::{JobState, Launch, LaunchId, Progress, Release, Roster, RosterKey, RunId, Seal, Term},
+    job_state::{Course, JobState, JoiningId, Launch, Release, Roster},
     shared_link::{LinkSettings, Loss, Tally, TransportKind},
 };
 
@@ -75,7 +77,14 @@ pub struct RelayAddress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToMaster {
     /// The first message of every node.
-    Hello { term_seen: Term, name: String, incarnation: Incarnation, role: Box<RoleInfo>, voter: Box<Voter> },
+    Hello {
+        /// From `--job`, the node's folder or its first master.
+        job: Option<JobName>,
+        term_seen: Term,
+        name: String,
+        incarnation: Incarnation,
+        role: Box<RoleInfo>,
+    },
     /// A worker's heartbeat.
     Worker(WorkerReport),
     /// How a worker's disk departs from the layout. It counts only what is durable.
@@ -92,8 +101,7 @@ pub enum ToMaster {
     Tallies([(u64, Tally); 2]),
     /// From an operator. Answered by `Status`.
     AskStatus,
-    /// From an operator. Answered by `Status` once a quorum of the workers has saved the change, or else by
-    /// `Unconfirmed` or `Refused`.
+    /// From an operator. Answered by `Status` once the change is committed, or else by `Unconfirmed` or `Refused`.
     ChangeMembers {
         add: Vec<String>,
         remove: Vec<String>,
@@ -106,21 +114,27 @@ pub enum ToMaster {
     /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
     /// no sender reaches it.
     CannotUseRate,
-    /// A worker's answer to a `Poll`.
-    Vote { round: u64 },
-    /// From a node that looks for a better master. It passes on what its present one has voided, and in which job.
-    /// Answered by `Standing`.
-    AskStanding {
-        voided: Option<(JobId, Voided, Option<Seal>)>,
-        /// The job and the term of its present master.
-        #[serde(default)]
-        follows: Option<(JobId, Term)>,
-        /// Its name, if it is a worker that has no job yet.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        worker: Option<String>,
+    /// A worker's answer to a `Ballot`.
+    Vote(FromHolder),
+    /// From a node that looks for a better master. Answered by `Standing`.
+    AskStanding,
+    /// From another master, again and again, with its job's name and the latest record that it knows.
+    /// Answered by `Ledger`.
+    AskLedger { job: Option<JobName>, record: Option<Box<RecordLabel>> },
+    /// From another master, for this one's ledger. Answered by `Vote`.
+    Ballot(ToHolder),
+    /// From an operator: found the job that the master is named for, or give that name to an unnamed one.
+    /// Answered as `ChangeMembers` is. It changes nothing in a job that has the name already.
+    Init,
+    /// From the `reshuffle run` of this worker's machine. Answered by `Launch`.
+    AskLaunch {
+        launch: LaunchId,
+        worker: String,
+        /// Present if the machine came after the launch had begun.
+        joining: Option<JoiningId>,
+        /// Its command has ended.
+        has_ended: bool,
     },
-    /// From the `reshuffle run` of this worker's machine, with whether its command has ended. Answered by `Launch`.
-    AskLaunch { launch: LaunchId, worker: String, has_ended: bool },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },
     /// A node's last word to a master that it leaves for one of this term.
@@ -129,8 +143,13 @@ pub enum ToMaster {
     SenderTallies([(u64, Tally); 2]),
     /// From a worker, before the first report on this link that [names it](WorkerReport::resuming).
     Checkpoint(Checkpoint),
-    /// From a `reshuffle run`. As `ChangeMembers` that adds these, but for any whose process an operator has removed.
-    TakeIn { names: Vec<String> },
+    /// From a `reshuffle run`. Adds members as `ChangeMembers` does, but never undoes an operator's removal.
+    TakeIn {
+        /// Each is added unless the record has that joining already.
+        joining: Vec<(String, JoiningId)>,
+        /// Each is added if it was evicted.
+        returning: Vec<String>,
+    },
 }
 
 /// Some of one worker's needs.
@@ -146,18 +165,26 @@ pub struct NeedsPage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a hello holds it in a box")]
 pub enum RoleInfo {
-    Worker {
-        disk: DiskLimit,
-        remembered: Option<JobState>,
-        seal: Option<(Term, Seal)>,
-        launch: Option<LaunchId>,
-    },
-    Sender {
-        corpus: [u8; 32],
-    },
-    Relay {
-        address: String,
-    },
+    Worker(WorkerInfo),
+    Sender { corpus: [u8; 32] },
+    Relay { address: String },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    pub disk: DiskLimit,
+    /// The launch that it was started for, if any.
+    pub launch: Option<LaunchId>,
+    /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
+    pub folder_secret: u64,
+    pub holder: HolderSummary,
+    pub course: Course,
+    /// The addresses in its `--master`.
+    pub masters: Vec<String>,
+    /// The index of the one that it has dialled.
+    pub dialled: u32,
+    /// It has found its name taken, and has had no part in a release since.
+    pub was_turned_away: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -165,12 +192,6 @@ pub struct WorkerReport {
     /// The release and the roster that `asking` was worked out under.
     pub release_serial: u64,
     pub roster_version: u64,
-    /// The [digest](Roster::digest) of the roster that its disk holds durably.
-    #[serde(default)]
-    pub saved_roster: u64,
-    /// Present if it lists other masters, while this one lacks a quorum.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub roll_call: Option<Box<RollCall>>,
     /// The epoch that all its local ranks have asked for.
     pub asking: Option<Epoch>,
     /// Present if they ask only for the rest of it. The checkpoint lists the workers, so it is too long to repeat.
@@ -283,8 +304,8 @@ pub enum Order {
     Alive,
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
-    /// The first order to every node.
-    Welcome { spec: Box<JobSpec>, link: LinkSettings },
+    /// The first order to every node. Only a ballot may come before it.
+    Welcome { job: Option<JobName>, spec: Box<JobSpec>, link: LinkSettings },
     /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
 
@@ -333,12 +354,14 @@ pub enum Order {
 
     /// This master runs another job or version, as the line says. The node waits for its own.
     WrongJob(String),
-    /// Sent after a hello, and when the quorum or the ballot changes.
+    /// Sent after a hello, and when it changes.
     Standing(Standing),
     /// To a worker. Answered by `Vote`.
-    Poll(Poll),
-    /// To a worker that has restarted: its vote counts again, with any master.
-    CaughtUp,
+    Ballot(ToHolder),
+    /// To another master.
+    Ledger(Box<LedgerReport>),
+    /// To another master: the answer to its `Ballot`.
+    Vote(FromHolder),
 
     /// To a worker: the names and addresses of other workers, where those are new to this link.
     Peers(Vec<(String, String)>),
@@ -361,21 +384,15 @@ pub enum Order {
     },
 }
 
-/// The job's state and goal, as a worker is told them. Names are the bulk of it, so a roster or a release that
-/// this link has carried already is left out.
+/// The job's record and goal, as a worker is told them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
-    pub roster: Option<Roster>,
-    /// Serial, portion, and the members if they are not the roster's.
-    pub release: Option<(u64, Portion, Option<Membership>)>,
+    /// The last committed record, unless this link has carried that already.
+    pub record: Option<Arc<Patch>>,
     pub goal: Option<Goal>,
     /// Present if the goal is the rest of its epoch. Senders have no use for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
-    /// On that term, and on the roster and the release that the worker then has. Only with one of those, and only
-    /// in a job with credentials.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seal: Option<(Term, Seal)>,
 }
 
 impl Directive {

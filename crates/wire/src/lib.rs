@@ -4,23 +4,25 @@
 //! Payload goes through three layers: a group's packets are cut into [`block`]s, a block into
 //! [`frame`]s, and frames that were lost are made good by [`repair`].
 //!
-//! Each kind of link has a module of messages: [`control`] to and from the master, with [`election`] and
+//! Each kind of link has a module of messages: [`control`] to and from the master, with [`ballot`] and
 //! [`status`]; [`relay`], with [`multicast`]; [`peer`], between workers; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
 //! names their versions, and [`access`] says which role may send which.
 
 pub mod access;
 mod address;
+pub mod ballot;
 pub mod block;
 pub mod control;
-pub mod election;
 pub mod frame;
 mod job_state;
 pub mod key;
 pub mod local;
 pub mod message;
 pub mod multicast;
+pub mod patch;
 pub mod peer;
 pub mod pool;
+pub mod record;
 pub mod relay;
 pub mod repair;
 mod shared_link;

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use reshuffle_agreement::{LaunchId, RunId, Term};
 use reshuffle_plan::{Checkpoint, Epoch, JobId, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::Incarnation,
-    job_state::{LaunchId, RunId, Term},
+    record::JobName,
     shared_link::{LinkSettings, Tally},
 };
 
@@ -16,6 +17,8 @@ pub const OUT_OF_REACH: &str = "cannot reach";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
+    /// The name in the record or, while there is no record, the master's `--job`.
+    pub job: Option<JobName>,
     /// The last epoch released.
     pub epoch: Option<Epoch>,
     /// Present if only the rest of that epoch after this checkpoint was released.
@@ -27,14 +30,12 @@ pub struct Status {
     /// Of the master's process that says this, which has posted it in its folder. Absent when none is running.
     #[serde(default)]
     pub master_incarnation: Option<Incarnation>,
-    /// Tells this run of the job from others with the same settings.
-    #[serde(default)]
-    pub run: RunId,
+    /// Tells this run of the job from others with the same settings. Absent while the master knows of no record.
+    pub run: Option<RunId>,
     /// The addresses that workers list, if those are several.
     #[serde(default)]
     pub masters: Vec<String>,
-    /// The master that says this has won its term, and hears a quorum of the workers. If it has stood still and they
-    /// list other masters, they have voted for it since.
+    /// The master that says this has committed the latest record, and hears a quorum.
     pub leads: bool,
     /// The membership of epochs not yet released.
     pub members: Membership,
@@ -51,7 +52,8 @@ pub struct Status {
     pub workers: Vec<WorkerStatus>,
     pub nodes: Vec<NodeStatus>,
     pub events: Vec<JobEvent>,
-    pub spec: JobSpec,
+    /// Absent while the master has neither a record nor a manifest.
+    pub spec: Option<JobSpec>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
 }
@@ -69,13 +71,15 @@ impl Status {
 
 /// Makes the command in a master's advice ready to paste. Only its reader knows how it reaches the job.
 pub fn with_run(advice: &str, run: &str) -> String {
-    advice.replace("`reshuffle members RUN ", &format!("`reshuffle members {run} "))
+    let advice = advice.replace("`reshuffle members RUN ", &format!("`reshuffle members {run} "));
+    advice.replace("`reshuffle init RUN`", &format!("`reshuffle init {run}`"))
 }
 
 /// What a master tells the `reshuffle run` of one worker's machine, which may have only a worker's credentials.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LaunchReport {
-    pub job: JobId,
+    /// Absent while the master has neither a record nor a manifest.
+    pub job: Option<JobId>,
     /// The launch that the master was started for, or zero.
     pub launch: LaunchId,
     /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
@@ -85,7 +89,7 @@ pub struct LaunchReport {
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,
-    /// The worker is heard and has caught up, so no earlier process of its name has a vote.
+    /// The worker is heard and the record lists its process, so no earlier process of its name has a vote.
     #[serde(default)]
     pub has_vote: bool,
     /// The members, present or first, whose machines' `run` has not asked for a while.
@@ -95,7 +99,7 @@ pub struct LaunchReport {
     pub ended: Vec<String>,
     /// How long ago any other worker was last heard, if one is connected.
     pub last_at_work: Option<Duration>,
-    /// The worker is heard, and an operator has removed this very process.
+    /// The worker is heard, and an operator has removed it since its machine joined.
     #[serde(default)]
     pub was_removed: bool,
     /// A later launch has asked this one to end.

@@ -1,0 +1,254 @@
+//! A job record as its difference from one that the receiver holds. A record lists every worker and every worker
+//! holds it, so whole records would make each release cost the square of their number.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Not,
+    sync::Arc,
+};
+
+use reshuffle_agreement::{BallotNumber, RunId, Seal, Seat, Term, Voters};
+use reshuffle_plan::{JobSpec, Membership, Portion};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    job_state::{JoiningId, Launch, Release, Roster},
+    record::{Decisions, JobName, JobRecord},
+};
+
+/// Every part that is absent is as in the base.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Patch {
+    /// The number of the record that it applies to. Absent if it needs none.
+    base: Option<BallotNumber>,
+    number: BallotNumber,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_committed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seal: Option<Seal>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    job: Option<Box<(RunId, Option<JobName>, JobSpec)>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    roster: Option<Box<RosterChange>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    release: Option<ReleaseChange>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    voters: Entries<Seat>,
+    /// Each against the new voters.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_voters: Vec<Entries<Seat>>,
+}
+
+/// The entries of a map that are new or different, and without a value those that are gone.
+type Entries<V> = Vec<(String, Option<V>)>;
+
+/// The names that one membership has and the other lacks.
+type NameChanges = Vec<String>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct RosterChange {
+    version: u64,
+    members: NameChanges,
+    removed: Vec<String>,
+    evicted: Vec<String>,
+    launch: Launch,
+    joinings: Entries<JoiningId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum ReleaseChange {
+    Unset,
+    /// The serial, the portion, its members against the new roster's, and whether it is early.
+    Set(u64, Portion, NameChanges, bool),
+}
+
+impl Patch {
+    /// From `base`, or from nothing, to `record`.
+    pub fn between(base: Option<&JobRecord>, record: &JobRecord) -> Self {
+        // No ballot made a record of term 0. It was converted from an earlier format, and its copies may differ.
+        let base = base.filter(|base| base.run == record.run && base.number.term > Term(0));
+        let (old, new) = (base.map(|base| &base.payload), &record.payload);
+        let roster = old.is_none_or(|old| old.roster != new.roster).then(|| {
+            let Roster { version, members, removed, evicted, launch, joinings } = new.roster.clone();
+            let members = name_changes(old.map(|old| &old.roster.members), &members);
+            let joinings = entries(old.map(|old| &old.roster.joinings), &joinings);
+            Box::new(RosterChange { version, members, removed, evicted, launch, joinings })
+        });
+        let release =
+            old.is_none_or(|old| (&old.release, old.is_early) != (&new.release, new.is_early)).then(|| {
+                new.release.as_ref().map_or(ReleaseChange::Unset, |release| {
+                    let members = name_changes(Some(&new.roster.members), &release.members);
+                    ReleaseChange::Set(release.serial, release.portion(), members, new.is_early)
+                })
+            });
+        let is_same_job = old.is_some_and(|old| (&old.name, &old.spec) == (&new.name, &new.spec));
+        Self {
+            base: base.map(|base| base.number),
+            number: record.number,
+            is_committed: record.is_committed,
+            seal: record.seal,
+            job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
+            roster,
+            release,
+            voters: entries(base.map(|base| &*base.voters), &record.voters),
+            earlier_voters: record
+                .earlier_voters
+                .iter()
+                .map(|list| entries(Some(&record.voters), list))
+                .collect(),
+        }
+    }
+
+    /// Of the record that it yields.
+    pub fn number(&self) -> BallotNumber {
+        self.number
+    }
+
+    /// Absent if it is for another record than `held`, or makes no sense.
+    pub fn apply(&self, held: Option<&JobRecord>) -> Option<JobRecord> {
+        let base = match self.base {
+            Some(number) => Some(held.filter(|held| held.number == number)?),
+            None => None,
+        };
+        let old = base.map(|base| &base.payload);
+        let (run, name, spec) = match &self.job {
+            Some(job) => Some((**job).clone()).filter(|(.., spec)| spec.is_valid())?,
+            None => (base?.run, old?.name.clone(), old?.spec.clone()),
+        };
+        let roster = match self.roster.as_deref().cloned() {
+            Some(RosterChange { version, members, removed, evicted, launch, joinings }) => {
+                let members = with_names(old.map(|old| &old.roster.members), &members)?;
+                let joinings = with_entries(old.map(|old| &old.roster.joinings), &joinings);
+                Roster { version, members, removed, evicted, launch, joinings }
+            }
+            None => old?.roster.clone(),
+        };
+        let (release, is_early) = match self.release.clone() {
+            Some(ReleaseChange::Set(serial, Portion { epoch, checkpoint }, members, is_early)) => {
+                let members = with_names(Some(&roster.members), &members)?;
+                (
+                    Some(Release {
+                        serial: Some(serial).filter(|&it| it < u64::MAX / 2)?,
+                        epoch,
+                        checkpoint,
+                        members,
+                    }),
+                    is_early,
+                )
+            }
+            Some(ReleaseChange::Unset) => (None, false),
+            None => (old?.release.clone(), old?.is_early),
+        };
+        let voters: Voters = match base {
+            Some(base) if self.voters.is_empty() => base.voters.clone(),
+            _ => Arc::new(with_entries(base.map(|base| &*base.voters), &self.voters)),
+        };
+        let earlier_voters =
+            self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
+        let (payload, Self { number, is_committed, seal, .. }) =
+            (Decisions { name, spec, roster, release, is_early }, self);
+        Some(JobRecord {
+            run,
+            number: *number,
+            voters,
+            earlier_voters,
+            is_committed: *is_committed,
+            payload,
+            seal: *seal,
+        })
+    }
+}
+
+fn entries<V: Copy + PartialEq>(old: Option<&BTreeMap<String, V>>, new: &BTreeMap<String, V>) -> Entries<V> {
+    let changed = new.iter().filter(|&(name, value)| old.and_then(|old| old.get(name)) != Some(value));
+    let gone = old.into_iter().flat_map(BTreeMap::keys).filter(|name| !new.contains_key(*name));
+    changed
+        .map(|(name, &value)| (name.clone(), Some(value)))
+        .chain(gone.map(|name| (name.clone(), None)))
+        .collect()
+}
+
+fn with_entries<V: Copy>(old: Option<&BTreeMap<String, V>>, entries: &Entries<V>) -> BTreeMap<String, V> {
+    let mut map = old.cloned().unwrap_or_default();
+    for (name, value) in entries {
+        match value {
+            Some(value) => map.insert(name.clone(), *value),
+            None => map.remove(name),
+        };
+    }
+    map
+}
+
+fn name_changes(old: Option<&Membership>, new: &Membership) -> NameChanges {
+    if old == Some(new) { Vec::new() } else { in_only_one(old, new.names()) }
+}
+
+fn with_names(old: Option<&Membership>, changes: &[String]) -> Option<Membership> {
+    if changes.is_empty() { old.cloned() } else { Membership::new(in_only_one(old, changes)).ok() }
+}
+
+fn in_only_one(one: Option<&Membership>, other: &[String]) -> Vec<String> {
+    let one = BTreeSet::from_iter(one.into_iter().flat_map(Membership::names));
+    one.symmetric_difference(&other.iter().collect()).map(|&name| name.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use reshuffle_agreement::{FolderMark, ProcessMark};
+    use reshuffle_plan::{SchemeKind, SizeProfile};
+
+    use super::*;
+    use crate::message::{read_named, write_named};
+
+    fn record(count: u64, members: Membership, released: Option<Membership>, process: u32) -> JobRecord {
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
+        let seats = |process| {
+            let seat = Seat { folder: FolderMark(7), process: ProcessMark(process) };
+            Arc::new(members.names().iter().map(|name| (name.clone(), seat)).collect())
+        };
+        let release = released.map(|members| Release { serial: count, epoch: 3, checkpoint: None, members });
+        JobRecord {
+            number: BallotNumber { term: Term(1), count, ..BallotNumber::default() },
+            voters: seats(process),
+            earlier_voters: (0..process).map(seats).collect(),
+            ..JobRecord::origin(
+                RunId(1),
+                Decisions { release, ..Decisions::first(None, spec, members.clone()) },
+            )
+        }
+    }
+
+    fn records() -> impl Strategy<Value = JobRecord> {
+        let members =
+            || prop::collection::btree_set("w[0-4]", 1..4).prop_map(|it| Membership::new(it).unwrap());
+        (0..3u64, members(), prop::option::of(members()), 0..3u32)
+            .prop_map(|(count, members, released, process)| record(count, members, released, process))
+    }
+
+    fn encoded(patch: &Patch) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        write_named(patch, &mut bytes);
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn a_patch_yields_its_record_from_its_base_and_from_no_other(base in records(), new in records(), other in records()) {
+            let (patch, _): (Patch, _) = read_named(&encoded(&Patch::between(Some(&base), &new))).unwrap();
+            prop_assert_eq!(patch.apply(Some(&base)), Some(new.clone()));
+            prop_assert!(other.number == base.number || patch.apply(Some(&other)).is_none());
+            prop_assert_eq!(Patch::between(None, &new).apply(Some(&other)), Some(new));
+        }
+    }
+
+    #[test]
+    fn a_release_costs_each_of_4000_workers_as_much_as_each_of_two() {
+        let bytes = [2, 4000].map(|workers| {
+            let members = Membership::numbered(workers).unwrap();
+            let [base, new] = [1, 2].map(|count| record(count, members.clone(), Some(members.clone()), 0));
+            encoded(&Patch::between(Some(&base), &new)).len()
+        });
+        assert_eq!(bytes[0], bytes[1]);
+    }
+}

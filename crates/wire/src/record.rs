@@ -1,0 +1,123 @@
+//! The job record, which is the payload of [ballots](reshuffle_agreement), and how a holder says which it has.
+
+use std::{fmt, str::FromStr};
+
+use reshuffle_agreement::{BallotNumber, Holder, Record, RunId};
+use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind};
+use serde::{Deserialize, Serialize};
+
+use crate::job_state::{Release, Roster};
+
+pub type JobRecord = Record<Decisions>;
+pub type JobHolder = Holder<Decisions>;
+
+/// What `--job` gives.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct JobName(String);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a job's name takes 1 to 128 letters, digits, '-', '_' and '.', and does not start with '.'")]
+pub struct BadJobName;
+
+impl JobName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for JobName {
+    type Error = BadJobName;
+
+    fn try_from(name: String) -> Result<Self, BadJobName> {
+        Membership::check_name(&name).map(|()| Self(name)).map_err(|_| BadJobName)
+    }
+}
+
+impl FromStr for JobName {
+    type Err = BadJobName;
+
+    fn from_str(name: &str) -> Result<Self, BadJobName> {
+        name.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for JobName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// All that slices follow from, and so all that masters must agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decisions {
+    pub name: Option<JobName>,
+    pub spec: JobSpec,
+    pub roster: Roster,
+    pub release: Option<Release>,
+    /// That release was made before its slices were whole, as every trainer had asked.
+    pub is_early: bool,
+}
+
+impl Decisions {
+    /// Of a job that is being founded.
+    pub fn first(name: Option<JobName>, spec: JobSpec, members: Membership) -> Self {
+        Self { name, spec, roster: Roster::first(members), release: None, is_early: false }
+    }
+
+    /// How many releases there have been.
+    pub fn serial(&self) -> u64 {
+        self.release.as_ref().map_or(0, |release| release.serial)
+    }
+}
+
+/// The settings that a master's flags can contradict, and the id that they come to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobKey {
+    pub id: JobId,
+    pub seed: u64,
+    pub scheme: SchemeKind,
+    pub spare: f64,
+    pub corpus: [u8; 32],
+}
+
+impl JobKey {
+    pub fn of(spec: &JobSpec) -> Self {
+        Self { id: spec.id(), seed: spec.seed, scheme: spec.scheme, spare: spec.spare, corpus: spec.corpus }
+    }
+}
+
+/// Says which record a holder has. Its size does not grow with the job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordLabel {
+    pub name: Option<JobName>,
+    pub job: JobKey,
+    pub run: RunId,
+    pub number: BallotNumber,
+    pub is_committed: bool,
+}
+
+impl RecordLabel {
+    pub fn of(record: &JobRecord) -> Self {
+        let &Record { run, number, is_committed, ref payload, .. } = record;
+        Self { name: payload.name.clone(), job: JobKey::of(&payload.spec), run, number, is_committed }
+    }
+
+    /// Of two copies of one run, the one with the greater rank says more.
+    pub fn rank(&self) -> (BallotNumber, bool) {
+        (self.number, self.is_committed)
+    }
+}
+
+/// How a holder stands, as it tells a master that it meets.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HolderSummary {
+    pub promised: BallotNumber,
+    pub record: Option<RecordLabel>,
+}
+
+impl HolderSummary {
+    pub fn of(holder: &JobHolder) -> Self {
+        Self { promised: holder.promised(), record: holder.record().map(RecordLabel::of) }
+    }
+}
