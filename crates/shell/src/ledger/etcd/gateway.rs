@@ -163,9 +163,9 @@ impl Gateway {
 /// as plain text from its gateway or from a proxy.
 fn parse_answer(status: StatusCode, body: &[u8]) -> Result<Value, String> {
     let answer: Value = serde_json::from_slice(body).unwrap_or_default();
-    let message = [&answer["message"], &answer["error"]["message"], &answer["error"]];
-    let line = match message.into_iter().find_map(Value::as_str) {
-        Some(message) => one_line(message),
+    let message = ["/message", "/error/message", "/error"].iter().find_map(|at| answer.pointer(at)?.as_str());
+    let line = match message.map(one_line) {
+        Some(message) => message,
         None if status.is_success() && answer.is_object() => return Ok(answer),
         None => format!("it answers {status}: {:?}", one_line(&String::from_utf8_lossy(body))),
     };
