@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -83,6 +83,10 @@ test-schedulers: develop
 # 100,000 simulated jobs under faults. Others: make sweep ARGS='--from 100000 --seeds 500000'
 sweep:
 	cargo run --profile sim -p reshuffle-sim -- sweep $(ARGS)
+
+# The exhaustive model of the ballot, further than `make test` takes it.
+model:
+	cargo test --profile sim -p reshuffle-agreement --test model -- --ignored --nocapture
 
 # With the fault run too: make planted-bugs ARGS='--fault-runs 3'
 planted-bugs: $(TOOLS_READY)

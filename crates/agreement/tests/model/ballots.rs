@@ -1,0 +1,172 @@
+//! The steps of a ballot. The model carries the messages and makes the master's free choices. Whether a step is
+//! allowed is for the real code to say.
+
+use std::{collections::BTreeSet, rc::Rc};
+
+use reshuffle_agreement::{
+    Ballot, BallotNumber, Circumstances, FolderMark, MasterId, Numbering, Party, ProcessMark, Seat, Step,
+    Term, Word,
+};
+
+use crate::{
+    case::{Case, Fault, Masters, Operator, Weakness},
+    state::{Attempt, FIRST_LEDGER, NAMES, Place, Progress, Proposed, RUN, RecordIx, State, TERM_GAP, each},
+};
+
+/// What a master chooses as it proposes.
+#[derive(Clone, Copy, Debug)]
+pub struct Motion {
+    pub base: RecordIx,
+    pub members: u16,
+    pub has_foreign_ledger: bool,
+}
+
+impl Case {
+    pub fn own_ledger(&self, master: usize) -> Place {
+        FIRST_LEDGER + master % self.ledger_count()
+    }
+
+    /// The holders that a master can ask, beside its own ledger.
+    pub fn others(&self, state: &State, master: usize) -> u16 {
+        state.places(|at, _| {
+            at < FIRST_LEDGER || self.masters == Masters::Two && at != self.own_ledger(master)
+        })
+    }
+
+    /// Begins a ballot whose number is above all that these holders have promised. A master may have heard of any
+    /// other term too, so there is one state for each rank that the number can have. The lowest comes first.
+    pub fn begin(&self, state: &State, master: usize, heard: u16) -> Vec<State> {
+        let (mut state, own) = (state.clone(), self.own_ledger(master));
+        let mut numbering = Numbering::new(MasterId(state.new_id()), None);
+        each(heard | 1 << own).for_each(|place| numbering.hear(state.node(place).holder.promised()));
+        let mut terms = BTreeSet::from_iter(state.numbers().iter().map(|number| number.term.0));
+        terms.insert(terms.last().expect("the job was founded") + 2 * TERM_GAP);
+        let terms = Vec::from_iter(terms.split_off(&numbering.highest_term().0.max(TERM_GAP)));
+        let generations: &[bool] = if self.operator == Operator::Absent { &[false] } else { &[false, true] };
+        state.ballots_left -= 1;
+        let choices = terms.windows(2).flat_map(|gap| generations.iter().map(move |&begins| (gap, begins)));
+        let begun = choices.filter_map(|(gap, begins_generation)| {
+            let (mut state, mut numbering) = (state.clone(), numbering.clone());
+            numbering.hear_term(Term(gap[0].midpoint(gap[1])));
+            let ballot = Ballot::new(numbering.take_next(begins_generation)?, state.node(own).seat.process);
+            let attempt =
+                Attempt { ballot, answers: Default::default(), latest: None, saw_blank_ledger: false };
+            state.attempts[master] = Some(attempt.into());
+            self.ask(state, master, own)
+        });
+        begun.collect()
+    }
+
+    /// The holder promises, and the master hears of it. It takes the place of any other that had its name.
+    pub fn ask(&self, mut state: State, master: usize, place: Place) -> Option<State> {
+        let (seat, is_ledger) = (state.node(place).seat, place >= FIRST_LEDGER);
+        let attempt = state.attempt_mut(master);
+        for namesake in if is_ledger { [place; 2] } else { [place, place ^ 1] } {
+            if let Some((earlier, _)) = attempt.answers[namesake].take()
+                && (earlier == seat || !attempt.ballot.go_on_without(earlier.process))
+            {
+                return None;
+            }
+        }
+        let worker = || Party::Worker { name: NAMES[place / 2].into(), seat: self.as_seen(seat) };
+        attempt.ballot.ask(seat.process, if is_ledger { Party::Ledger } else { worker() });
+        let number = attempt.ballot.number();
+        let mut held = state.node_mut(place).holder.promise(RUN, number).ok()?;
+        if is_ledger && self.is_weak(Weakness::BlankLedgerVouches) {
+            held.get_or_insert(BallotNumber::default());
+        }
+        let attempt = state.attempt_mut(master);
+        attempt.ballot.promised(seat.process, held);
+        attempt.answers[place] = Some((seat, Progress::Promised));
+        attempt.latest = attempt.latest.max(held);
+        attempt.saw_blank_ledger |= is_ledger && held.is_none();
+        Some(state)
+    }
+
+    pub fn ask_all(&self, state: State, master: usize, holders: u16) -> Option<State> {
+        each(holders).try_fold(state, |state, place| self.ask(state, master, place))
+    }
+
+    fn as_seen(&self, seat: Seat) -> Seat {
+        match self.weakness {
+            Some(Weakness::NamesCountAsFolders) => Seat { folder: FolderMark(1), process: ProcessMark(1) },
+            Some(Weakness::FoldersCountAsProcesses) => Seat { process: ProcessMark(1), ..seat },
+            _ => seat,
+        }
+    }
+
+    /// Whether the other master may or may not have said that it belongs to another job.
+    pub fn foreign_choices(&self, state: &State, master: usize) -> &'static [bool] {
+        let other = self.own_ledger(master + 1);
+        let is_left_out = state.attempts[master].as_ref().is_some_and(|it| it.answers[other].is_none());
+        let is_blank = state.node(other).holder.record().is_none();
+        if self.has_foreigners && is_left_out && is_blank { &[false, true] } else { &[false] }
+    }
+
+    /// Proposes, and has the master's own ledger save that. Until then nobody can know of the proposal.
+    pub fn propose(&self, state: &State, master: usize, motion: Motion) -> Option<State> {
+        let (mut next, index) = (state.clone(), state.records.len());
+        let Proposed { record: base, line, .. } = &*state.records[motion.base];
+        let mut base = base.clone();
+        if self.is_weak(Weakness::OnlyLatestVotersCount) {
+            base.earlier_voters.clear();
+        }
+        let attempt = next.attempt_mut(master);
+        let word = (self.operator != Operator::Absent).then(|| Word::Keep {
+            names: each(attempt.names()).map(|name| NAMES[name].into()).collect(),
+            is_forced: self.operator == Operator::Forces,
+        });
+        let has_foreign_ledger = motion.has_foreign_ledger;
+        let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
+        let circumstances = Circumstances {
+            ledgers: 1 + usize::from(has_two && !has_foreign_ledger),
+            has_foreign_ledger,
+            is_late: self.masters == Masters::Etcd,
+            word: word.as_ref(),
+        };
+        let members = Vec::from_iter(each(motion.members).map(|name| NAMES[name].into()));
+        let record = attempt.ballot.propose(&base, &members, index, circumstances)?;
+        if record.voters.len() < self.least_voters {
+            return None;
+        }
+        (attempt.latest, attempt.saw_blank_ledger) = (None, false);
+        attempt.answers[self.own_ledger(master)].as_mut()?.1 = Progress::Offered;
+        Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
+        self.save(&next, master, self.own_ledger(master))
+    }
+
+    /// The proposal reaches a holder, unless its link has broken, and the master hears of the save.
+    pub fn save(&self, state: &State, master: usize, place: Place) -> Option<State> {
+        let (attempt, seat) = (state.attempts[master].as_ref()?, state.node(place).seat);
+        if attempt.answers[place] != Some((seat, Progress::Offered)) {
+            return None;
+        }
+        let proposed = state.records.iter().find(|it| it.record.number == attempt.ballot.number())?;
+        let mut next = state.clone();
+        let node = next.node_mut(place);
+        if self.may_strike(state, if place < FIRST_LEDGER { Fault::OldDisk } else { Fault::OldLedger }) {
+            node.backups |= node.holder.record().map_or(0, |held| 1 << held.payload);
+        }
+        node.holder.accept(proposed.record.clone()).ok()?;
+        let attempt = next.attempt_mut(master);
+        attempt.answers[place] = Some((seat, Progress::Saved));
+        let step = attempt.ballot.saved(seat.process);
+        if step == Step::Commit || self.is_weak(Weakness::OwnLedgerCommits) {
+            next.attempts[master] = None;
+            Rc::make_mut(&mut next.records)[proposed.record.payload] =
+                Proposed::new(proposed.record.clone().committed(), proposed.line);
+        } else if let Step::Publish(links) = step {
+            let offered =
+                attempt.answers.iter_mut().flatten().filter(|(seat, _)| links.contains(&seat.process));
+            offered.for_each(|(_, progress)| *progress = Progress::Offered);
+        }
+        Some(next)
+    }
+}
+
+impl Attempt {
+    /// Those under which a worker has answered.
+    pub fn names(&self) -> u16 {
+        (0..FIRST_LEDGER).filter(|&place| self.answers[place].is_some()).map(|place| 1 << (place / 2)).sum()
+    }
+}

@@ -1,0 +1,101 @@
+//! What one search covers: the job, its faults, and the rule that is weakened, if any.
+
+/// A budget of faults that is never used up.
+pub const ANY: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Masters {
+    One,
+    /// Each has a folder, and knows of the other.
+    Two,
+    /// Two that share one ledger. Absent workers may have been silent for as long as an eviction takes.
+    Etcd,
+    /// A blank master has replaced the only one, which still runs. Neither knows of the other.
+    Replaced,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Restart,
+    Wipe,
+    /// A worker restarts on an earlier copy of its folder.
+    OldDisk,
+    /// A new machine takes a worker's name, and the old process runs on.
+    Replacement,
+    LedgerWipe,
+    OldLedger,
+    /// A worker hears of any committed record, however late.
+    LateNews,
+}
+
+/// A rule that is switched off, by what the model tells the real code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weakness {
+    NamesCountAsFolders,
+    FoldersCountAsProcesses,
+    OwnLedgerIsEnough,
+    BlankLedgerVouches,
+    OnlyLatestVotersCount,
+    PromisesAreNotSaved,
+    OwnLedgerCommits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Absent,
+    /// It removes whoever has not answered a ballot.
+    Removes,
+    Forces,
+}
+
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub workers: usize,
+    pub masters: Masters,
+    /// After the one that founded the job.
+    pub ballots: u8,
+    /// Each kind, and how often it may strike.
+    pub faults: Vec<(Fault, u8)>,
+    /// Of all kinds together.
+    pub most_faults: u8,
+    /// Whether every message is a step, so that ballots and faults interleave. Otherwise they take turns.
+    pub interleaves: bool,
+    /// The job was founded by a release whose records list only names.
+    pub is_converted: bool,
+    /// A master with a blank folder may say that it belongs to another job, and save nothing.
+    pub has_foreigners: bool,
+    /// No record lists fewer.
+    pub least_voters: usize,
+    pub operator: Operator,
+    pub weakness: Option<Weakness>,
+}
+
+impl Case {
+    pub fn new(masters: Masters, faults: &[(Fault, u8)]) -> Self {
+        Self {
+            workers: 3,
+            masters,
+            ballots: 3,
+            faults: faults.into(),
+            most_faults: ANY,
+            interleaves: false,
+            is_converted: false,
+            has_foreigners: false,
+            least_voters: 1,
+            operator: Operator::Absent,
+            weakness: None,
+        }
+    }
+
+    pub fn master_count(&self) -> usize {
+        if self.masters == Masters::One { 1 } else { 2 }
+    }
+
+    pub fn ledger_count(&self) -> usize {
+        if matches!(self.masters, Masters::One | Masters::Etcd) { 1 } else { 2 }
+    }
+
+    pub fn is_weak(&self, weakness: Weakness) -> bool {
+        self.weakness == Some(weakness)
+    }
+}

@@ -1,0 +1,144 @@
+//! An exhaustive model that drives this crate's holders and ballots through every order of messages and faults, for
+//! small jobs and a few ballots. It is bounded, and so no proof.
+//!
+//! The committed records must form one line. Each stands for some decision, so no release has two memberships, and no
+//! confirmed change is lost. Launches are left out, since each begins a history of its own.
+//!
+//! `make model` searches further, which takes minutes.
+
+mod ballots;
+mod case;
+mod faults;
+mod fingerprint;
+mod search;
+mod state;
+
+use rayon::prelude::*;
+
+use crate::{
+    case::{
+        ANY, Case,
+        Fault::{self, *},
+        Masters::*,
+        Operator, Weakness,
+    },
+    search::search,
+};
+
+const WORKER_FAULTS: [(Fault, u8); 4] = [(Restart, ANY), (Wipe, ANY), (OldDisk, ANY), (Replacement, ANY)];
+const LEDGER_FAULTS: [(Fault, u8); 3] = [(Restart, ANY), (LedgerWipe, ANY), (OldLedger, ANY)];
+const WIPES: [(Fault, u8); 3] = [(Restart, ANY), (Wipe, ANY), (LedgerWipe, ANY)];
+
+/// How far a search goes.
+#[derive(Clone, Copy)]
+struct Bounds {
+    workers: usize,
+    ballots: u8,
+    interleaves: bool,
+    /// Of all kinds together.
+    faults: u8,
+}
+
+/// The faults that `docs/promises.md` says cannot fork a job. With each, whether the job must also go on with no
+/// operator once everybody is back.
+fn survivable() -> Vec<(Case, bool)> {
+    let one_machine = |fault| Case {
+        least_voters: 2,
+        ..Case::new(Two, &[(Restart, 1), (fault, 1), (LedgerWipe, ANY), (OldLedger, ANY)])
+    };
+    vec![
+        (Case::new(Two, &[(Restart, ANY), (LateNews, ANY)]), true),
+        (Case::new(Two, &[(OldDisk, ANY)]), true),
+        (Case::new(One, &WORKER_FAULTS), true),
+        (Case::new(Two, &WORKER_FAULTS), false),
+        (Case::new(Etcd, &WORKER_FAULTS), true),
+        (Case::new(Two, &LEDGER_FAULTS), true),
+        (Case::new(Etcd, &LEDGER_FAULTS), true),
+        (Case::new(Replaced, &LEDGER_FAULTS), true),
+        (Case::new(One, &WIPES), false),
+        (Case { has_foreigners: true, ..Case::new(Two, &WIPES) }, false),
+        (Case::new(Etcd, &WIPES), false),
+        (Case::new(Two, &[(Wipe, ANY), (LedgerWipe, ANY), (LateNews, ANY)]), false),
+        (one_machine(Wipe), false),
+        (one_machine(OldDisk), false),
+        (one_machine(Replacement), false),
+        (Case { operator: Operator::Removes, ..Case::new(Two, &[(OldDisk, 1), (Replacement, 1)]) }, false),
+        (Case { is_converted: true, ..Case::new(Two, &WORKER_FAULTS) }, false),
+        (Case { is_converted: true, ..Case::new(Two, &WIPES) }, false),
+    ]
+}
+
+fn assert_no_fork(bounds: &[Bounds]) {
+    let within = |&Bounds { workers, ballots, interleaves, faults }| {
+        let bounded = move |case| Case { workers, ballots, interleaves, most_faults: faults, ..case };
+        survivable().into_iter().map(move |(case, must_go_on)| (bounded(case), must_go_on))
+    };
+    let cases = Vec::from_iter(bounds.iter().flat_map(within));
+    let states = cases.par_iter().with_max_len(1).map(|(case, must_go_on)| {
+        let outcome = search(case);
+        println!("{outcome:?} in {case:?}");
+        assert!(outcome.fork.is_none() && (outcome.waits == 0 || !must_go_on), "{outcome:?} in {case:?}");
+        outcome.states
+    });
+    println!("no fork in {} cases and {} states", cases.len(), states.sum::<usize>());
+}
+
+/// Small bounds come first, since a search that is depth-first may come to a short fork late.
+fn assert_each_forks(cases: &[Case]) {
+    cases.par_iter().for_each(|case| {
+        let forks = |(workers, ballots)| search(&Case { workers, ballots, ..case.clone() }).fork.is_some();
+        assert!([(2, 2), (3, 2), (2, 3), (3, 3)].into_iter().any(forks), "no fork in {case:?}");
+    });
+}
+
+#[test]
+fn no_fault_that_a_job_must_survive_forks_it() {
+    assert_no_fork(&[
+        Bounds { workers: 3, ballots: 2, interleaves: false, faults: 3 },
+        Bounds { workers: 2, ballots: 2, interleaves: true, faults: 3 },
+        Bounds { workers: 2, ballots: 3, interleaves: false, faults: 1 },
+    ]);
+}
+
+#[test]
+fn two_masters_that_change_the_members_at_once_do_not_fork_a_job() {
+    let cases = [Case { workers: 2, interleaves: true, ..Case::new(Two, &[]) }, Case::new(Replaced, &[])];
+    cases.par_iter().map(search).for_each(|it| assert!(it.fork.is_none() && it.waits == 0, "{it:?}"));
+}
+
+#[test]
+#[ignore = "takes minutes; `make model` runs it"]
+fn no_fault_that_a_job_must_survive_forks_it_in_a_deeper_search() {
+    assert_no_fork(&[
+        Bounds { workers: 3, ballots: 3, interleaves: false, faults: 2 },
+        Bounds { workers: 2, ballots: 3, interleaves: false, faults: ANY },
+        Bounds { workers: 2, ballots: 3, interleaves: true, faults: 2 },
+        Bounds { workers: 3, ballots: 2, interleaves: true, faults: 5 },
+        Bounds { workers: 4, ballots: 2, interleaves: false, faults: 5 },
+    ]);
+}
+
+#[test]
+fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
+    let with_two_voters = |faults| Case { least_voters: 2, ..Case::new(Two, faults) };
+    assert_each_forks(&[
+        with_two_voters(&[(OldDisk, 2), (LedgerWipe, 1)]),
+        with_two_voters(&[(Replacement, 2), (LedgerWipe, 1)]),
+        with_two_voters(&[(Wipe, 2), (OldLedger, 1)]),
+        Case { operator: Operator::Forces, ..Case::new(Two, &[]) },
+    ]);
+}
+
+#[test]
+fn each_rule_is_needed() {
+    let without = |weakness, faults| Case { weakness: Some(weakness), ..Case::new(Two, faults) };
+    assert_each_forks(&[
+        without(Weakness::NamesCountAsFolders, &[(Wipe, 1)]),
+        without(Weakness::FoldersCountAsProcesses, &[(OldDisk, 1)]),
+        without(Weakness::OwnLedgerIsEnough, &[(Replacement, 2)]),
+        without(Weakness::BlankLedgerVouches, &[(Wipe, 1), (LedgerWipe, 1)]),
+        without(Weakness::OnlyLatestVotersCount, &[]),
+        without(Weakness::PromisesAreNotSaved, &[(Restart, 3), (LedgerWipe, 1)]),
+        without(Weakness::OwnLedgerCommits, &[]),
+    ]);
+}
