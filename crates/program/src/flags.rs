@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{LinkSettings, Loss},
     multicast::{MIN_MTU, MulticastSettings},
     peer::PeerSettings,
+    record::JobName,
     repair::RepairMode,
 };
 
@@ -328,17 +329,17 @@ impl DiskFlags {
 pub struct JobNameFlag {
     /// The job's name, the same on all its machines. Nodes of different names never work together
     #[arg(id = "job", long = "job", value_name = "NAME", value_parser = job_name)]
-    name: Option<String>,
+    name: Option<JobName>,
 }
 
 impl JobNameFlag {
-    pub fn name(&self) -> Option<&str> {
-        self.name.as_deref()
+    pub fn name(&self) -> Option<&JobName> {
+        self.name.as_ref()
     }
 
     /// The same flag again, for a node's command line.
     pub fn to_args(&self) -> Vec<String> {
-        to_args([("--job", self.name.clone())])
+        to_args([("--job", self.name().map(JobName::to_string))])
     }
 }
 
@@ -394,10 +395,10 @@ pub fn node_name(text: &str) -> Result<String, String> {
 }
 
 /// Accepts only what is safe as a folder's name, in a key of etcd, and as a flag's value.
-pub fn job_name(text: &str) -> Result<String, &'static str> {
-    let is_plain = Membership::check_name(text).is_ok() && !text.starts_with('-');
-    is_plain
-        .then(|| text.to_owned())
+pub fn job_name(text: &str) -> Result<JobName, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|_| !text.starts_with('-'))
         .ok_or("write 1 to 128 letters, digits, '-', '_' or '.', and begin with neither '-' nor '.'")
 }
 

@@ -16,6 +16,7 @@ pub mod control;
 pub mod frame;
 mod job_state;
 pub mod key;
+pub mod legacy;
 pub mod local;
 pub mod message;
 pub mod multicast;
