@@ -1,366 +1,305 @@
-//! The master decides, and touches no payload: who the members are, which epoch the link works towards,
-//! which sender takes which segments, and when an epoch is released. Every decision that a trainer can
-//! see is in the ledger before anyone is told of it, and a release has been accepted by a quorum of the
-//! workers too. All else is rebuilt from the nodes' reports.
+//! The master decides, and touches no payload. It has two halves:
 //!
-//! Messages only update what the master knows. [`Master::decide`] then acts on it, in the order of this table.
+//! - the [`Council`] agrees with workers and other masters on the job record: the members and the last release;
+//! - the [`Director`] runs the job by that record: which epoch the link works towards, and which sender takes which
+//!   segments. All that it knows is rebuilt from the nodes' reports.
+//!
+//! Messages only update what the two know. [`Master::decide`] then acts on it.
 //!
 //! | modules | their part |
 //! |---|---|
-//! | `admission`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
-//! | `election`, `quorum`, `roll_call` | whether this master leads, and the vote on each release |
-//! | `roster`, `eviction`, `launch` | who the members are |
-//! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is released |
-//! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
-//! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
-//! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
-//! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status`, `waits` | what goes out |
-//! | `record`, `accounts`, `restore` | what is saved, and how it is got back from the workers |
-//! | `seals` | how a master knows that what workers hand back is a master's word |
-//! | `standby` | what a master says until etcd elects it |
+//! | `config`, `logbook` | what a master is given, and what it saves |
+//! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
+//! | `motions`, `roster` | what is put to a ballot |
+//! | `advice` | how it stands, and what an operator can do |
 
-mod accounts;
 mod admission;
-mod barrier;
-mod callers;
-mod delivery;
-mod early_start;
-mod election;
-mod eviction;
-mod exchange;
+mod advice;
+mod config;
+mod council;
+mod director;
 mod launch;
-mod namesakes;
-mod orders;
-mod other_job;
-mod outage;
-mod pace;
-mod quorum;
-mod record;
-mod relay_rates;
-mod repeat;
-mod reports;
-mod restore;
-mod roll_call;
+mod logbook;
+mod motions;
+mod requests;
 mod roster;
-mod seals;
-mod segments;
-mod standby;
-mod status;
-mod waits;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
-use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 use reshuffle_wire::{
-    control::{FromMaster, JobState, LaunchId, LinkSettings, Order, RelayAddress, Roster, RunId, ToMaster},
-    frame::Incarnation,
-    message,
-    status::CorpusPaths,
+    control::{FromMaster, Order, ToMaster},
+    message::{self, DecodeError},
 };
 
-use self::{
-    accounts::Accounts,
-    callers::{Caller, Node, WorkerSlot},
-    delivery::Delivery,
-    election::Election,
-    exchange::Directory,
-    launch::OwnLaunch,
-    outage::TotalOutage,
-    quorum::Electorate,
-    relay_rates::RelayRates,
-    restore::DoubtfulCopy,
-    roster::PendingChange,
-};
 pub use self::{
-    record::{Ledger, Record},
-    seals::Sealer,
-    standby::Standby,
+    config::{Expected, LinkFor, MasterConfig, difference},
+    council::{Ledger, Sealer},
+    logbook::{Logbook, Saved},
+};
+use self::{
+    council::{Council, News},
+    director::{Director, Movement, SILENT_AFTER},
+    launch::LaunchNotes,
+    motions::Purpose,
+    requests::Request,
 };
 
-/// Deciding takes time in proportion to the workers, so it is not done for every single report.
+/// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a
+/// core does not grow with the job, however many reports come.
 const DECIDE_EVERY: Duration = ms(2);
+const LATER_FOR_EACH_WORKER: Duration = Duration::from_micros(10);
 const IDLE_TICK: Duration = ms(100);
 const HEARTBEAT_EVERY: Duration = ms(500);
-/// How long a new master listens for workers before it acts on what it knows.
-const GATHER_FOR: Duration = ms(2000);
-
-#[derive(Clone)]
-pub struct MasterConfig {
-    /// Random, to tell this master from another that claims the same term.
-    pub incarnation: Incarnation,
-    pub spec: JobSpec,
-    /// The first membership. A job that has a record, or workers that remember one, ignores it.
-    pub members: Membership,
-    /// The launch that this master is started for, if any. Then `members` replace those of any earlier one.
-    pub launch: Option<LaunchId>,
-    pub link: LinkSettings,
-    pub corpus: CorpusPaths,
-    pub evict_after: Duration,
-    pub sealer: Sealer,
-    /// Why it may only take over a job that has begun, if so. It fails with this line where it would begin one.
-    pub objection_to_founding: Option<String>,
-}
-
-impl MasterConfig {
-    /// What a master starts from if it has found no record.
-    pub fn blank_record(&self) -> Record {
-        let roster = Roster { run: self.incarnation, ..Roster::first(self.members.clone()) };
-        let record = Record::new(0, JobState::new(self.spec.clone(), roster, None));
-        Record { is_in_doubt: true, corpus: self.corpus.clone(), ..record }
-    }
-}
+const YIELD_AFTER: Duration = ms(10_000);
 
 pub struct Master {
-    record: Record,
-    ledger: Box<dyn Ledger>,
-    job: JobId,
-    sealer: Sealer,
-    /// Until its first campaign.
-    objection_to_founding: Option<String>,
-    remembered_jobs: other_job::RememberedJobs,
-    /// Those that it was started with.
-    given_members: Membership,
-    launch: Option<OwnLaunch>,
-    election: Election,
-    electorate: Electorate,
-    evict_after: Duration,
-    /// When silence was last counted.
-    had_majority: bool,
-    /// Why members that are overdue are still members, and what an operator can do.
-    eviction_withheld: Option<String>,
-    callers: BTreeMap<LinkId, Caller>,
-    workers: BTreeMap<String, WorkerSlot>,
-    /// Senders and relays.
-    nodes: BTreeMap<LinkId, Node>,
-    relays: Vec<RelayAddress>,
-    relay_rates: RelayRates,
-    directory: Directory,
-    delivery: Option<Delivery>,
-    goals_set: u64,
-    outage: TotalOutage,
-    accounts: Accounts,
-    /// Until then, or until every member has reported, no node is welcomed: one of them may know of a
-    /// later term, release or roster than the record does.
-    gathering_until: Option<Time>,
-    /// Workers that were turned away for remembering another run of the job, and when last.
-    of_other_runs: BTreeMap<String, (RunId, Time)>,
-    /// Nothing is decided while there is one.
-    doubtful_copy: Option<DoubtfulCopy>,
-    /// An operator has said to.
-    takes_doubtful_copies: bool,
-    /// Under a shared ledger, until the workers have asked whether a standby's own copy is further.
-    awaits_standbys: bool,
-    /// Operators' changes that came while gathering.
-    deferred: Vec<(LinkId, ToMaster)>,
+    config: MasterConfig,
+    council: Council,
+    director: Director,
     /// By the operator's link.
-    unconfirmed: BTreeMap<LinkId, PendingChange>,
-    /// A save has failed.
-    deposed: bool,
+    requests: BTreeMap<LinkId, Request>,
+    launch: LaunchNotes,
+    /// What the corpus and the flags come to, once the corpus is indexed.
+    settings_to_found: Option<JobSpec>,
+    /// What the ballot under way is for, once it has a proposal.
+    proposed: Option<Purpose>,
+    /// Some worker has it first in its `--master`.
+    is_listed_first: bool,
+    was_leading: bool,
+    /// A save has failed, so it is silent for good.
+    is_deposed: bool,
     has_news: bool,
     decided_at: Time,
     heartbeat_at: Time,
+    /// When it last went on after a pause, in which another may have taken over.
+    woke_at: Time,
+    heard_most_members_at: Time,
 }
 
 impl Master {
-    /// Starts a master, which may write to `ledger`. `found` is the record that the ledger held, if it held one.
-    pub fn take_over(
+    /// Starts a master, which may write to `ledger`. `found` is what the ledger held, if anything.
+    pub fn new(
         config: MasterConfig,
-        found: Option<Record>,
-        mut ledger: Box<dyn Ledger>,
+        found: Option<Saved>,
+        ledger: Box<dyn Ledger>,
         now: Time,
     ) -> Result<Self, Exit> {
-        let found = found.filter(|record| record.binds_a_master_of(&config.spec));
-        let mut record = found.unwrap_or_else(|| config.blank_record());
-        record.check_job(&config.spec)?;
-        record.check_launch(config.launch)?;
-        let MasterConfig {
-            incarnation,
-            members,
-            launch,
-            link,
-            corpus,
-            evict_after,
-            sealer,
-            objection_to_founding,
-            ..
-        } = config;
-        let own_launch = launch.map(|id| OwnLaunch::new(id, members.clone()));
-        (record.link, record.corpus) = (link, corpus);
-        record.is_in_doubt |= ledger.was_found_behind();
-        let found_term = record.term;
-        ledger.save(&record).map_err(Exit::Deposed)?;
+        let found = found.unwrap_or_default();
+        config.check(&found)?;
         let mut master = Self {
-            job: record.state.spec.id(),
-            sealer,
-            objection_to_founding,
-            remembered_jobs: Default::default(),
-            given_members: members,
-            launch: own_launch,
-            election: Election::new(incarnation, found_term),
-            electorate: Electorate::default(),
-            record,
-            awaits_standbys: ledger.is_shared(),
-            ledger,
-            evict_after,
-            had_majority: false,
-            eviction_withheld: None,
-            callers: BTreeMap::new(),
-            workers: BTreeMap::new(),
-            nodes: BTreeMap::new(),
-            relays: Vec::new(),
-            relay_rates: RelayRates::default(),
-            directory: Directory::default(),
-            delivery: None,
-            goals_set: 0,
-            outage: TotalOutage::default(),
-            accounts: Accounts::default(),
-            gathering_until: Some(now + GATHER_FOR),
-            of_other_runs: BTreeMap::new(),
-            doubtful_copy: None,
-            takes_doubtful_copies: false,
-            deferred: Vec::new(),
-            unconfirmed: BTreeMap::new(),
-            deposed: false,
+            council: Council::new(config.clone(), found.holder, ledger),
+            director: Director::new(&config, found.logbook, now),
+            config,
+            requests: BTreeMap::new(),
+            launch: LaunchNotes::default(),
+            settings_to_found: None,
+            proposed: None,
+            is_listed_first: false,
+            was_leading: false,
+            is_deposed: false,
             has_news: true,
             decided_at: now,
             heartbeat_at: now,
+            woke_at: Time::ZERO,
+            heard_most_members_at: now,
         };
-        master.update_slots(now);
+        master.exchange_news(now, &mut Outbox::default());
         Ok(master)
     }
 
-    /// Saves the record. On failure the master falls silent for good, so nobody hears of what was not saved.
-    fn save(&mut self, out: &mut Outbox) -> bool {
-        if let (false, Err(cause)) = (self.deposed, self.ledger.save(&self.record)) {
-            self.deposed = true;
-            out.actions.push(Action::Exit(Exit::Deposed(cause)));
+    /// Gives it the settings with which to found the job. It uses them only if no holder has a record.
+    pub fn offer_settings(&mut self, spec: JobSpec) {
+        if self.council.current().is_none() {
+            self.director.set_link_for(&spec);
         }
-        !self.deposed
+        (self.settings_to_found, self.has_news) = (Some(spec), true);
     }
 
-    /// Sends an order in this master's term. Those to workers cross the shared link, and are counted.
-    fn order(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
-        if self.deposed {
-            return;
-        }
-        let bytes = out.send(link, &FromMaster { term: self.record.term, order });
-        if let Some(Caller::Worker(_)) = self.callers.get(&link) {
-            self.accounts.control_bytes += bytes;
-        }
+    /// Whether it would found the job now, if it had the settings.
+    pub fn needs_settings(&self) -> bool {
+        self.spec().is_none() && self.may_found() && self.hears_all_it_was_given(self.decided_at)
     }
 
-    fn send_orders(&mut self, orders: impl IntoIterator<Item = (LinkId, Order)>, out: &mut Outbox) {
-        for (link, order) in orders {
-            self.order(link, order, out);
-        }
-    }
-
-    fn members(&self) -> impl Iterator<Item = (&String, &WorkerSlot)> + Clone {
-        self.workers.iter().filter(|(_, slot)| slot.index.is_some())
+    /// The job's settings or, while there is no record, those that it would found the job with.
+    pub fn spec(&self) -> Option<&JobSpec> {
+        self.council.latest().map(|record| &record.payload.spec).or(self.settings_to_found.as_ref())
     }
 
     /// The members and their disks, once each has said what it has.
     pub fn member_disks(&self) -> Option<(Membership, Vec<DiskLimit>)> {
-        let disks = self.members().map(|(_, slot)| slot.incarnation.map(|_| slot.disk));
-        let disks = disks.collect::<Option<_>>()?;
-        Some((self.record.state.roster.members.clone(), disks))
+        self.director.member_disks()
     }
 
-    fn is_ready_to_act(&self) -> bool {
-        self.gathering_until.is_none() && self.pending_launch().is_none()
+    /// Whether it should leave etcd's lease to another master, which the workers may be able to reach.
+    pub fn should_yield(&self, now: Time) -> bool {
+        now >= self.heard_most_members_at + YIELD_AFTER && self.requests.is_empty()
+    }
+
+    fn has_stood_still(&self, now: Time) -> bool {
+        now > self.decided_at + SILENT_AFTER
+    }
+
+    /// Tells each half what has happened in the other.
+    fn exchange_news(&mut self, now: Time, out: &mut Outbox) {
+        for news in self.council.take_news() {
+            match news {
+                News::Record { is_from_a_worker } => match self.council.current() {
+                    Some(record) => self.director.take_found_record(now, record, is_from_a_worker, out),
+                    None => self.director.forget_record(now, self.config.members.clone(), out),
+                },
+                News::Dismissed(link, Some(line)) => {
+                    self.director.answer_and_close(now, link, Order::WrongJob(line), out)
+                }
+                News::Dismissed(link, None) => self.director.hang_up(now, link, out),
+            }
+        }
+        for movement in self.director.take_movements() {
+            match movement {
+                Movement::WorkerCame { link, name, incarnation, info } => {
+                    self.council.add_worker(now, link, name, incarnation, *info)
+                }
+                Movement::WorkerLeft(link) => self.council.closed(link),
+                Movement::NodeCame { term_seen } => self.council.hear_term(term_seen),
+            }
+        }
+        let term = self.council.term();
+        self.director.set_term(term);
+        self.director.count_control_bytes(self.council.take_control_bytes());
+        let is_leading = self.council.is_leading();
+        if let (true, false, Some(own)) =
+            (mem::replace(&mut self.was_leading, is_leading), is_leading, self.council.led_in())
+        {
+            let line =
+                format!("a master of term {term} has superseded this one, of term {own}, which stepped down");
+            self.director.note(now, line);
+        }
     }
 
     fn decide(&mut self, now: Time, out: &mut Outbox) {
         // A master that was itself paused must not blame the silence on everybody else.
-        if now > self.decided_at + callers::SILENT_AFTER {
-            self.discount_own_pause(now);
-            self.doubt_lead_after_a_pause(now);
-        } else {
-            self.count_silence(now, now.saturating_sub(self.decided_at));
+        let elapsed = now.saturating_sub(self.decided_at);
+        if self.has_stood_still(now) {
+            self.director.discount_own_pause(now, elapsed);
+            self.woke_at = now;
+        }
+        self.director.watch_for_silence(now, out);
+        let corpus = self.spec().map(|spec| spec.corpus);
+        let is_sure_of_the_job = self.has_quorum(now);
+        self.director.check_new_nodes(now, corpus, is_sure_of_the_job, out);
+        self.exchange_news(now, out);
+        self.conclude_ballot(now, out);
+        self.council.review(now, out);
+        if !self.council.is_leading() && self.may_found() && self.hears_all_it_was_given(now) {
+            self.council.forget_unheld_record();
+        }
+        self.exchange_news(now, out);
+        if !self.has_stood_still(now) {
+            self.director.count_silence(now, elapsed, self.council.has_quorum(true));
         }
         (self.decided_at, self.has_news) = (now, false);
-        self.watch_for_silence(now, out);
-        self.review_doubt(now);
-        self.launch_if_all_have_come(now, out);
-        let all_have_reported = self.members().all(|(_, slot)| slot.report.is_some());
-        self.gathering_until.take_if(|until| now >= *until || all_have_reported);
-        if self.is_ready_to_act() {
-            for (link, request) in std::mem::take(&mut self.deferred) {
-                self.on_first_message(now, link, request, out);
-            }
-            self.publish_roster_if_saved(out);
-            self.call_the_roll(now, out);
-            self.campaign_if_followed(now, out);
-            self.count_votes(now, out);
-            self.call_for_a_round_if_in_doubt();
-            self.begin_generation_if_voted(now, out);
-            self.evict(now, out);
-            self.sign_off_changes(now, out);
-            if !self.is_superseded() {
-                self.direct_the_job(now, out);
-            }
-            self.confirm_minority(out);
-            self.confirm_changes(now, out);
+        if self.has_named_record() {
+            self.director.set_has_init(false);
         }
-        self.announce_standing(now, out);
-        if now >= self.heartbeat_at {
+        if self.director.hears_most_members(now) || self.has_quorum(now) {
+            self.heard_most_members_at = now;
+        }
+        if !self.council.is_proposing() {
+            self.proposed = None;
+            self.director.note_no_release_proposed();
+        }
+
+        let is_heartbeat_due = now >= self.heartbeat_at;
+        self.director.announce_standing(self.standing(now), out);
+        self.director.direct_the_job(now, &mut self.council, is_heartbeat_due, out);
+        self.has_news |= self.director.take_need_for_another_turn();
+self.advance_ballot(now, out);
+        if is_heartbeat_due || self.has_quorum(now) {
+            self.director.set_obstacle(now, self.obstacle(now));
+        }
+        self.answer_requests(now, out);
+        if is_heartbeat_due {
             self.heartbeat_at = now + HEARTBEAT_EVERY;
-            self.send_heartbeats(now, out);
+            self.director.send_heartbeats(self.waiting_for(now), out);
         }
     }
 
-    /// All but a new release is safe without a quorum, so a master that lacks one still serves the last
-    /// release and fetches the next.
-    fn direct_the_job(&mut self, now: Time, out: &mut Outbox) {
-        self.end_filling_if_due(now, out);
-        self.repeat_after_setback(now, out);
-        self.propose_if_ready(now);
-        self.choose_goal(out);
-        self.restart_delivery_in_outage(now, out);
-        self.consider_repeating(now, out);
-        self.divide_the_cap(now);
-        self.welcome_newcomers(now, out);
-        self.update_senders_and_relays(out);
-        self.drive_stream(now, out);
-        self.announce_addresses(now, out);
-        self.update_workers(out);
-        self.tell_of_crossed_segments(out);
-        self.catch_workers_up(out);
-        self.poll_workers(now, out);
+    fn on_peer_message(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
+        match message::decode(body).map(|FromMaster { order, .. }| order) {
+            Ok(Order::Ledger(report)) => self.council.take_ledger_report(now, link, *report),
+            Ok(Order::Vote(vote)) => self.council.take_vote(now, link, vote, out),
+            _ => {
+                out.close(link);
+                self.council.closed(link);
+            }
+        }
+    }
+
+    /// Takes the outcome of a save if there is one, and begins the next.
+    fn save(&mut self, now: Time, out: &mut Outbox) {
+        while !self.is_deposed {
+            let has_changed = self.director.take_need_to_save();
+            self.council.begin_save_if_due(now, self.director.logbook(), has_changed);
+            match self.council.finish_save(now, out) {
+                Ok(true) => self.has_news = true,
+                Ok(false) => break,
+                Err(cause) => {
+                    self.is_deposed = true;
+                    out.actions.push(Action::Exit(Exit::Deposed(cause)));
+                }
+            }
+        }
+    }
+
+    fn decide_at(&self) -> Time {
+        let pause = DECIDE_EVERY.max(LATER_FOR_EACH_WORKER * self.director.roster().members.count());
+        self.decided_at + if self.has_news { pause } else { pause.max(IDLE_TICK) }
     }
 }
 
 impl Machine for Master {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        if self.deposed {
+        if self.is_deposed {
             return;
         }
         self.has_news = true;
-        match (message::decode(&body), self.callers.get(&link)) {
-            (Ok(message), None) => self.on_first_message(now, link, message, out),
-            (Ok(message), Some(Caller::Worker(name))) => {
-                self.on_worker_message(now, &name.clone(), message, out)
+        self.council.note_heard(now, link);
+        if self.council.is_peer(link) {
+            self.on_peer_message(now, link, &body, out);
+        } else {
+            let is_admitted = self.director.note_heard(now, link);
+            match message::decode(&body) {
+                Ok(message) if !is_admitted => self.on_first_message(now, link, message, out),
+                Ok(ToMaster::Vote(vote)) => self.council.take_vote(now, link, vote, out),
+                Ok(ToMaster::Leaving { term }) => _ = self.council.hear_claimed_term(None, term),
+                Ok(message) => self.director.on_message(now, link, message, out),
+                // A node of another version can read our version from any message.
+                Err(DecodeError::OtherVersion(other)) => {
+                    self.director.answer_and_close(now, link, Order::WrongJob(other.to_string()), out)
+                }
+                Err(DecodeError::Malformed(_)) => self.director.hang_up(now, link, out),
             }
-            (Ok(message), Some(Caller::Node)) => self.on_node_message(now, link, message, out),
-            (Ok(_), Some(Caller::Challenger(_))) => self.on_challenger_message(now, link),
-            (Err(error), _) => self.on_undecodable(now, link, error, out),
         }
+        self.exchange_news(now, out);
     }
 
-    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         self.has_news = true;
-        self.forget(now, link);
+        self.requests.remove(&link);
+        self.council.closed(link);
+        self.director.forget(now, link);
+        self.exchange_news(now, out);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let due = |master: &Self| master.decided_at + if master.has_news { DECIDE_EVERY } else { IDLE_TICK };
-        if !self.deposed && now >= due(self) {
+        self.save(now, out);
+        if !self.is_deposed && now >= self.decide_at() {
             self.decide(now, out);
+            self.save(now, out);
         }
-        due(self).max(now + ms(1))
+        self.decide_at().max(now + ms(1))
     }
 
     fn vitals(&self, now: Time) -> Option<Vitals> {

@@ -26,6 +26,7 @@ use reshuffle_wire::{
     control::{Order, RelayAssignment, RoleInfo, ToMaster},
     frame::BlockId,
     message::{self, DecodeError, Malformed},
+    record::JobName,
     relay::{Address, Caller, FromRelay, Purpose, ToRelay},
     version::OtherVersion,
 };
@@ -44,6 +45,7 @@ const REPORT_HINDERED_EVERY: Duration = ms(50);
 
 pub struct RelayConfig {
     pub identity: Identity,
+    pub job: Option<JobName>,
     pub masters: Vec<String>,
     /// Where senders and workers can reach this relay.
     pub address: String,
@@ -76,7 +78,7 @@ impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
             workers: Workers::new(config.identity.incarnation.into(), config.memory),
-            master: MasterLink::new(config.identity, config.masters, 0),
+            master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             address: config.address,
             job: None,
             senders: Senders::default(),
@@ -94,7 +96,7 @@ impl Relay {
 
     fn obey(&mut self, order: Order) {
         match order {
-            Order::Welcome { spec, link } => {
+            Order::Welcome { spec, link, .. } => {
                 self.job = Some(spec.id());
                 self.workers.set_loss(link.loss);
             }

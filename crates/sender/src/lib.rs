@@ -40,6 +40,7 @@ use reshuffle_samples::Recovery;
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     frame::Incarnation,
+    record::JobName,
     status::CorpusPaths,
 };
 
@@ -70,6 +71,7 @@ const POLL_EVERY: Duration = ms(50);
 
 pub struct SenderConfig {
     pub identity: Identity,
+    pub job: Option<JobName>,
     pub masters: Vec<String>,
     /// The digest of the manifest that the encoders read by, and its sizes.
     pub corpus: [u8; 32],
@@ -116,7 +118,7 @@ impl Sender {
             sizes: config.sizes,
             memory: config.memory,
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
-            master: MasterLink::new(config.identity, config.masters, 0),
+            master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             spec: None,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
@@ -170,7 +172,7 @@ impl Sender {
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { spec, link } => {
+            Order::Welcome { spec, link, .. } => {
                 let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
                 if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
                     return out

@@ -138,6 +138,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::Init
+        | ToMaster::ExcuseLedgers { .. }
         | ToMaster::ChangeMembers { .. }
         | ToMaster::TakeIn { .. }
         | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,

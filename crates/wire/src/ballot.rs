@@ -44,6 +44,8 @@ pub struct LedgerReport {
     pub holder: HolderSummary,
     /// Its flags or its record are those of another job or run than the asker's, so it takes no part.
     pub is_foreign: bool,
+    /// If so, it promises nothing.
+    pub has_warm_quorum: bool,
 }
 
 /// How a master stands, so that nodes can choose between several.
@@ -59,7 +61,7 @@ pub struct Standing {
     pub has_settled_workers: bool,
     /// The number of the latest record that it knows.
     pub record: BallotNumber,
-    /// It has been given `init` or a launch, and has yet to carry that out.
+    /// It has been given `init`, and has yet to carry that out.
     pub has_the_word: bool,
     pub is_listed_first: bool,
     pub term: Term,

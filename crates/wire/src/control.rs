@@ -137,6 +137,9 @@ pub enum ToMaster {
     },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch { launch: LaunchId },
+    /// From a `reshuffle run`, again and again: other machines have taken the place of the masters at these addresses,
+    /// so no ballot waits for their ledgers. Answered by `Alive`.
+    ExcuseLedgers { launch: LaunchId, masters: Vec<String> },
     /// A node's last word to a master that it leaves for one of this term.
     Leaving { term: Term },
     /// As `Tallies`, from a sender that workers dial.

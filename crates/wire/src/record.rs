@@ -2,11 +2,15 @@
 
 use std::{fmt, str::FromStr};
 
-use reshuffle_agreement::{BallotNumber, Holder, Record, RunId};
+pub use reshuffle_agreement::Seat;
+use reshuffle_agreement::{BallotNumber, FolderMark, Holder, ProcessMark, Record, RunId};
 use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind};
 use serde::{Deserialize, Serialize};
 
-use crate::job_state::{Release, Roster};
+use crate::{
+    frame::Incarnation,
+    job_state::{Release, Roster},
+};
 
 pub type JobRecord = Record<Decisions>;
 pub type JobHolder = Holder<Decisions>;
@@ -120,4 +124,17 @@ impl HolderSummary {
     pub fn of(holder: &JobHolder) -> Self {
         Self { promised: holder.promised(), record: holder.record().map(RecordLabel::of) }
     }
+}
+
+/// Every worker sees these marks, and other workers' incarnations. Both rest on the folder's secret, so that it cannot
+/// pass for another with them.
+pub fn seat_of(folder_secret: u64, incarnation: Incarnation) -> Seat {
+    let mark = |process: &[u8]| {
+        let hash = blake3::derive_key(
+            "reshuffle: a voter's mark",
+            &[&folder_secret.to_le_bytes(), process].concat(),
+        );
+        u64::from_le_bytes(hash.as_chunks().0[0])
+    };
+    Seat { folder: FolderMark(mark(&[])), process: ProcessMark(mark(&incarnation.to_le_bytes()) as u32) }
 }

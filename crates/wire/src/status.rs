@@ -84,14 +84,9 @@ pub struct LaunchReport {
     pub launch: LaunchId,
     /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
     pub awaited: Option<String>,
-    /// The worker is a member, and is not there.
-    pub misses_worker: bool,
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,
-    /// The worker is heard and the record lists its process, so no earlier process of its name has a vote.
-    #[serde(default)]
-    pub has_vote: bool,
     /// The members, present or first, whose machines' `run` has not asked for a while.
     #[serde(default)]
     pub silent: Vec<String>,

@@ -7,10 +7,12 @@ use reshuffle_plan::DiskLimit;
 use reshuffle_wire::{
     control::LaunchId,
     local::{Lease, LocalRank},
+    record::JobName,
 };
 
 pub struct WorkerConfig {
     pub identity: Identity,
+    pub job: Option<JobName>,
     pub masters: Vec<String>,
     /// The launch that it was started for, if any. Masters of other launches will not have it.
     pub launch: Option<LaunchId>,

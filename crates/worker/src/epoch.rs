@@ -9,11 +9,12 @@
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use reshuffle_node::{Memory, Time};
-use reshuffle_plan::{Budget, DiskLimit, Portion, SampleId, Share};
+use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share};
 use reshuffle_wire::{
-    control::{Directive, EarlyStart, Goal, GoalId, JobState, Release, Seal, Term},
+    control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
     peer::ExchangeId,
+    record::JobRecord,
 };
 use twox_hash::XxHash3_64;
 
@@ -29,9 +30,10 @@ pub struct EpochState {
     name: String,
     disk: DiskLimit,
     memory: Memory,
+    pub spec: JobSpec,
     pub job: JobState,
-    /// A master's seal on that roster and release.
-    pub seal: Option<(Term, Seal)>,
+    /// Of the record that the roster and the release are from.
+    pub record_number: BallotNumber,
     /// No trainer gets a slice while the release waits to be saved.
     pub awaits_save: bool,
     /// The release before the last, if this process has seen it.
@@ -41,8 +43,6 @@ pub struct EpochState {
     pub goal: Option<Goal>,
     /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
     is_directed: bool,
-    /// That master may be as far out of date, so no trainer is handed a slice, or told anything, at its word yet.
-    pub may_be_misled: bool,
     /// What the cache is, or is about to be, planned for.
     target: Option<Target>,
     phase: Phase,
@@ -96,19 +96,21 @@ enum Slice {
 }
 
 impl EpochState {
-    pub fn new(name: String, disk: DiskLimit, memory: Memory, job: JobState) -> Self {
+    pub fn new(name: String, disk: DiskLimit, memory: Memory, record: &JobRecord) -> Self {
+        let decided = record.payload.clone();
         Self {
             name,
             disk,
             memory,
             in_hand: InHand::Unknown { oldest_serial: 0 },
-            job,
-            seal: None,
+            spec: decided.spec,
+            job: JobState::new(decided.roster, decided.release),
+            record_number: record.number,
             awaits_save: true,
             earlier_release: None,
             goal: None,
             is_directed: false,
-            may_be_misled: false,
+
             target: None,
             phase: Phase::InEffect,
             has_new_release: false,
@@ -310,26 +312,19 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(&mut self, directive: Directive, must_plan_anew: bool) {
-        let coming = directive.coming();
-        let Directive { roster, release, goal, seal, .. } = directive;
-        if roster.is_some() || release.is_some() {
-            self.seal = seal;
-        }
-        if let Some(roster) = roster {
-            // What an earlier launch or generation released may be no part of this one's history. If it is, it
-            // comes again here.
-            let is_void = roster.generation != self.job.roster.generation && release.is_none();
-            if is_void || roster.launch != self.job.roster.launch {
-                self.job = JobState::new(self.job.spec.clone(), roster.clone(), None);
+    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
+        let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
+        if let Some(JobRecord { number, payload, .. }) = record {
+            // What an earlier launch released may be no part of this one's history.
+            if payload.roster.launch != self.job.roster.launch {
+                self.job.set_release(None);
                 if self.knows_its_readers() {
                     self.in_hand = InHand::Nothing;
                 }
             }
-            self.job.roster = roster;
+            (self.job.roster, self.record_number) = (payload.roster, number);
+            self.job.set_release(payload.release);
         }
-        let known = self.job.release.clone();
-        self.job.apply_release(release);
         if self.job.release != known {
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
@@ -363,7 +358,7 @@ impl EpochState {
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
         // Trainers may read the validation split before they ask for any epoch.
-        let has_split = !self.job.spec.sizes.validation_ids().is_empty();
+        let has_split = !self.spec.sizes.validation_ids().is_empty();
         let divides_anew = has_split && self.target.as_ref().is_none_or(|old| old.members != target.members);
         if carries_on || (target.goal.is_none() && !is_new_release && !divides_anew) {
             return;
@@ -387,7 +382,7 @@ impl EpochState {
     pub fn plan_if_due(&mut self, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
-            spec: self.job.spec.clone(),
+            spec: self.spec.clone(),
             worker: self.name.clone(),
             memory: self.memory,
             target: target.clone(),
@@ -463,13 +458,13 @@ impl EpochState {
             outgoing_bytes = outgoing_bytes.max(self.outgoing.1);
         }
         let members = &self.target.as_ref().expect("a plan is for a target").members;
-        let mut budget = Budget::new(self.disk, &self.job.spec, members.count());
+        let mut budget = Budget::new(self.disk, &self.spec, members.count());
         let share = match share {
             // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
             // should that make way just because both slices are short.
             Ok(share) if self.coming().is_some_and(|coming| coming.checkpoint.is_some()) => {
                 if self.released_rest().is_some() {
-                    let mean_bytes = self.job.spec.sizes.bytes() / u64::from(members.count());
+                    let mean_bytes = self.spec.sizes.bytes() / u64::from(members.count());
                     outgoing_bytes = outgoing_bytes.max(mean_bytes);
                 }
                 share.also_keeping(cache.plan().held())
@@ -501,8 +496,7 @@ impl EpochState {
     /// What to tell the operator if a fixed `--disk` is less than so many bytes.
     pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
-        let and =
-            if self.job.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
+        let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers"
@@ -511,7 +505,7 @@ impl EpochState {
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
-        let named = (self.job.spec.id(), release, &self.name);
+        let named = (self.spec.id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
         release.members.contains(&self.name).then(|| XxHash3_64::oneshot(&named).max(NO_LEASE + 1))
     }

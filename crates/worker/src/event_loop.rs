@@ -12,9 +12,11 @@ use reshuffle_node::{
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
 use reshuffle_store::{Disk, Header, OpenError};
 use reshuffle_wire::{
-    control::{Directive, GoalId, JobState, LaunchId, Order, RoleInfo, WorkerReport},
+    ballot::ToHolder,
+    control::{BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, WorkerInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
     message,
+    record::{HolderSummary, Seat, seat_of},
     relay::ToRelay,
 };
 
@@ -22,7 +24,7 @@ use super::{
     cache::SampleCache,
     config::WorkerConfig,
     epoch::EpochState,
-    job_record::{JobRecord, RecordSaver},
+    job_record::{RecordKeeper, WorkerRecord},
     needs::NeedsReporter,
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
@@ -46,14 +48,21 @@ pub struct Worker {
     trust_hashes_for: Duration,
     pool: Watchdog,
     master: MasterLink,
-    /// Known from the worker's record, or else from a master's welcome.
+    /// Known from the worker's record, or else from a master's first proposal or its welcome.
     spec: Option<JobSpec>,
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
     storage: Storage,
     /// See [`WAIT_TO_SHRINK`].
     stops_waiting_at: Option<Time>,
-    record: RecordSaver,
+    record: RecordKeeper,
+    /// As of the last goal that a master has set.
+    course: Course,
+    folder_secret: u64,
+    seat: Seat,
+    listed_by: Option<BallotNumber>,
+    /// As [`WorkerInfo::was_turned_away`].
+    was_turned_away: bool,
     receiver: Receiver,
     server: PeerServer,
     needs: NeedsReporter,
@@ -72,9 +81,19 @@ impl Worker {
     /// Reads the worker's own small record from `disk`. All other work on it goes to `pool`.
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
-        let (name, record) = (identity.name.clone(), JobRecord::read(disk)?);
-        let discards = record.as_ref().map(|record| record.discards.clone()).unwrap_or_default();
-        let folder_secret = Header::read(disk)?.map_or(fresh_store_identity, |header| header.identity);
+        let name = identity.name.clone();
+        let WorkerRecord { term, holder, course, discards, oldest_serial } =
+            WorkerRecord::read(disk)?.unwrap_or_default();
+        let own_header = Header::read(disk)?.filter(|header| header.worker == name);
+        let folder_secret = own_header.map_or(fresh_store_identity, |header| header.identity);
+        let state = holder.record().map(|record| {
+            let mut state = EpochState::new(name.clone(), limit, memory, record);
+            if course.serial == state.job.serial() {
+                (state.job.jump, state.job.is_filling) = (course.jump.clone(), course.is_filling);
+            }
+            state.rule_out_slices_before(oldest_serial);
+            state
+        });
         Ok(Self {
             launch: config.launch,
             disk: limit,
@@ -82,18 +101,17 @@ impl Worker {
             fresh_store_identity,
             trust_hashes_for: config.trust_hashes_for,
             pool: Watchdog::new(pool),
-            master: MasterLink::new(identity, masters, record.as_ref().map_or(0, |record| record.term))
-                .with_folder_secret(folder_secret),
-            spec: record.as_ref().map(|record| record.state.spec.clone()),
-            state: record.map(|record| {
-                let mut state = EpochState::new(name.clone(), limit, memory, record.state);
-                state.seal = record.seal;
-                state.rule_out_slices_before(record.oldest_serial);
-                state
-            }),
+            seat: seat_of(folder_secret, identity.incarnation),
+            master: MasterLink::new(identity, config.job, masters, term),
+            spec: state.as_ref().map(|state| state.spec.clone()),
+            state,
             storage: Storage::UNTRIED,
             stops_waiting_at: None,
-            record: RecordSaver::default(),
+            record: RecordKeeper::new(holder),
+            course,
+            folder_secret,
+            listed_by: None,
+            was_turned_away: false,
             receiver: Receiver::new(),
             server: PeerServer::new(),
             needs: NeedsReporter::default(),
@@ -107,9 +125,14 @@ impl Worker {
         })
     }
 
+    /// The last committed record that lists this process. Of two processes with one name, the later has the higher.
+    pub fn listed_by(&self) -> Option<BallotNumber> {
+        self.listed_by
+    }
+
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { spec, link } => {
+            Order::Welcome { spec, link, .. } => {
                 self.receiver.transport.configure(&link, &self.name, out);
                 if let Some(settings) = link.peers {
                     self.receiver.peers.configure(settings);
@@ -119,8 +142,12 @@ impl Worker {
             }
             Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
             // Each hello of ours would cut the holder of the name off from that relay.
-            Order::NameIsTaken => self.receiver.transport.set_relays(now, Vec::new(), out),
-            Order::Direct(directive) => self.take_directive(now, *directive),
+            Order::NameIsTaken => {
+                self.was_turned_away = true;
+                self.receiver.transport.set_relays(now, Vec::new(), out)
+            }
+            Order::Ballot(request) => self.take_part_in_ballot(now, request, out),
+            Order::Direct(directive) => self.take_directive(now, *directive, out),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
             Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
@@ -155,32 +182,53 @@ impl Worker {
         }
     }
 
-    fn take_directive(&mut self, now: Time, directive: Directive) {
-        if let (None, Some(spec), Some(roster)) = (&self.state, &self.spec, &directive.roster) {
-            let job = JobState::new(spec.clone(), roster.clone(), None);
-            self.state = Some(EpochState::new(self.name.clone(), self.disk, self.memory, job));
+    fn take_part_in_ballot(&mut self, now: Time, request: ToHolder, out: &mut Outbox) {
+        if self.record.take_request(now, request).is_none() {
+            return self.master.hang_up(now, out);
+        }
+        if self.spec.is_none() {
+            self.spec = self.record.holder().record().map(|record| record.payload.spec.clone());
+        }
+    }
+
+    fn take_directive(&mut self, now: Time, directive: Directive, out: &mut Outbox) {
+        let record = match directive.record.as_ref().map(|patch| self.record.learn(patch)) {
+            Some(Some(record)) if Some(&record.payload.spec) == self.spec.as_ref() => Some(record),
+            Some(_) => return self.master.hang_up(now, out),
+            None => None,
+        };
+        if let Some(record) = &record {
+            self.master.set_job_size(record.payload.roster.members.count());
+            if record.voters.get(&self.name) == Some(&self.seat) {
+                self.listed_by = Some(record.number);
+            }
+            let new_state = || EpochState::new(self.name.clone(), self.disk, self.memory, record);
+            let state = self.state.get_or_insert_with(new_state);
+            self.was_turned_away &= !state.is_directed() || record.payload.serial() == state.job.serial();
         }
         let Some(state) = &mut self.state else { return };
-        let turns = directive.coming().is_some_and(|coming| Some(coming) != state.job.coming());
-        if directive.roster.is_some() || directive.release.is_some() || turns {
-            self.record.note_change();
-        }
-        // The roster has only been signed off or sealed, and the stream goes on as it was.
-        let is_same_release =
-            directive.release.as_ref().is_none_or(|(serial, ..)| *serial == state.job.serial());
-        if let Some(roster) = &directive.roster
-            && roster.version == state.job.roster.version
-            && is_same_release
+        // The ballot has only taken a holder in, and the stream goes on as it was.
+        if let Some(record) = &record
+            && (record.payload.roster.version, &record.payload.release)
+                == (state.job.roster.version, &state.job.release)
             && directive.goal.is_some_and(|goal| state.goal == Some(goal))
         {
-            (state.job.roster, state.seal) = (roster.clone(), directive.seal);
+            (state.job.roster, state.record_number) = (record.payload.roster.clone(), record.number);
             return;
         }
         let open_serial = state.job.open_serial();
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
-        state
-            .take_directive(directive, self.storage.cache().is_some_and(|cache| cache.plan().was_set_back()));
+        let was_set_back = self.storage.cache().is_some_and(|cache| cache.plan().was_set_back());
+        state.take_directive(record, &directive, was_set_back);
+        if let Some(goal) = state.goal {
+            let last = mem::replace(&mut self.course, state.job.course(self.master.term(), goal.id));
+            if (last.serial, &last.jump, last.is_filling)
+                != (self.course.serial, &self.course.jump, self.course.is_filling)
+            {
+                self.record.note_change();
+            }
+        }
         if state.job.open_serial() != open_serial {
             self.receiver.peers.received_bytes = 0;
         }
@@ -197,7 +245,7 @@ impl Worker {
         let state = self.state.as_ref().filter(|state| state.is_directed());
         match message::decode(body) {
             Ok(Request::Identify) => {
-                let job = state.filter(|state| !state.may_be_misled).map(summary);
+                let job = state.map(summary);
                 out.send(link, &Response::Identity { name: self.name.clone(), job });
             }
             Ok(Request::Discard { lease, positions }) => {
@@ -241,6 +289,7 @@ impl Worker {
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
                     Err(error @ OpenError::OtherJob) => {
                         (self.spec, self.state, self.storage) = (None, None, Storage::UNTRIED);
+                        (self.record, self.course) = Default::default();
                         self.master.disown_job(now, error.to_string(), out);
                     }
                     Err(error) => out.fail(error),
@@ -270,25 +319,30 @@ impl Worker {
             pool,
         );
 
-        let (state, cache) = (self.state.as_mut()?, self.storage.cache_mut()?);
-        let oldest_serial = state.oldest_serial();
-        if state.is_directed() && self.trainers.update_barrier(now, state) {
+        let cache = self.storage.cache_mut()?;
+        let oldest_serial = |state: &Option<EpochState>| state.as_ref().map_or(0, EpochState::oldest_serial);
+        let oldest_serial_was = oldest_serial(&self.state);
+        if let Some(state) = self.state.as_mut().filter(|state| state.is_directed())
+            && self.trainers.update_barrier(now, state)
+        {
             self.receiver.expect_another_plan();
             self.needs.restart(now, state.goal_to_report_on());
         }
-        if self.trainers.discards.update_saved(now) || state.oldest_serial() != oldest_serial {
+        let oldest_serial = oldest_serial(&self.state);
+        if self.trainers.discards.update_saved(now) || oldest_serial != oldest_serial_was {
             self.record.note_change();
         }
-        let discards = self.trainers.discards.saved();
-        let record = || JobRecord {
-            term: self.master.term(),
-            state: state.job.clone(),
+        let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
+        let record = |holder| WorkerRecord {
+            term,
+            holder,
+            course: course.clone(),
             discards: discards.clone(),
-            seal: state.seal,
-            oldest_serial: state.oldest_serial(),
+            oldest_serial,
         };
         self.record.save_if_due(now, record, cache.store(), pool);
-        state.awaits_save = !self.record.has_dealt_with(state.job.release.as_ref());
+        let state = self.state.as_mut()?;
+        state.awaits_save = !self.record.has_dealt_with(state.record_number);
         if !state.is_directed() {
             let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
             if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {
@@ -327,9 +381,7 @@ impl Worker {
                 cache.read_slice_back();
             }
         }
-        if !state.may_be_misled {
-            self.validation.serve(now, state, cache, pool, out);
-        }
+        self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {
@@ -360,9 +412,9 @@ impl Worker {
 fn summary(state: &EpochState) -> JobSummary {
     let job = &state.job;
     JobSummary {
-        id: job.spec.id(),
-        corpus_samples: job.spec.sizes.samples(),
-        classes: job.spec.classes.clone(),
+        id: state.spec.id(),
+        corpus_samples: state.spec.sizes.samples(),
+        classes: state.spec.classes.clone(),
         members: job.roster.members.clone(),
         epoch: job.release.as_ref().map(|release| release.epoch),
         has_slice: state.leased().is_some(),
@@ -375,9 +427,6 @@ impl Machine for Worker {
             let term = self.master.term();
             if let Some(order) = self.master.receive(now, link, &body, out) {
                 self.obey(now, order, out);
-            }
-            if let Some(state) = self.state.as_mut().filter(|_| self.master.is_welcomed()) {
-                state.may_be_misled = self.master.may_be_superseded();
             }
             if self.master.term() != term {
                 self.record.note_change();
@@ -428,10 +477,17 @@ impl Machine for Worker {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let remembered = || self.state.as_ref().map(|state| state.job.clone());
-        let seal = self.state.as_ref().and_then(|state| state.seal);
-        let role =
-            || RoleInfo::Worker { disk: self.disk, remembered: remembered(), seal, launch: self.launch };
+        let role = || {
+            RoleInfo::Worker(WorkerInfo {
+                disk: self.disk,
+                launch: self.launch,
+                folder_secret: self.folder_secret,
+                holder: HolderSummary::of(self.record.holder()),
+                course: self.course.clone(),
+                was_turned_away: self.was_turned_away,
+                ..WorkerInfo::default()
+            })
+        };
         let master_due = self.master.poll(now, out, role);
         self.pool.set_time(now);
         while let Some(done) = self.pool.finished() {

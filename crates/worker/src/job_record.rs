@@ -1,12 +1,16 @@
-//! This worker's copy of the job record, kept in the store's header. A master that has lost its own record
-//! restores it from these, and a restarted worker knows from it which masters are out of date.
+//! This worker as a holder of the job record, which it keeps in the store's header.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
-use reshuffle_plan::{JobSpec, Membership, Portion};
 use reshuffle_store::{Disk, Header, OpenError, Store};
-use reshuffle_wire::control::{JobState, Launch, Release, Roster, RunId, Seal, Term};
+use reshuffle_wire::{
+    ballot::{FromHolder, ToHolder},
+    control::{BallotNumber, Course, Term},
+    legacy::{self, OldWorkerRecord},
+    patch::Patch,
+    record::{JobHolder, JobRecord},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -14,58 +18,40 @@ use super::{
     trainers::SavedDiscards,
 };
 
-/// Comes first in every version's record. Raise it whenever [`JobRecord`] or a type in it changes shape.
-const VERSION: u32 = 5;
+/// Comes first in every version's record. Raise it whenever [`WorkerRecord`] or a type in it changes shape.
+const VERSION: u32 = 6;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
+/// A vote waits no longer for a save, lest one disk stop the job.
+const HANGS_AFTER: Duration = ms(30_000);
 
-#[derive(Serialize, Deserialize)]
-pub struct JobRecord {
+/// All that a worker saves beside its samples.
+#[derive(Default, Serialize, Deserialize)]
+pub struct WorkerRecord {
+    /// The highest in which it has had an order.
     pub term: Term,
-    pub state: JobState,
+    pub holder: JobHolder,
+    pub course: Course,
     pub discards: SavedDiscards,
-    pub seal: Option<(Term, Seal)>,
     /// Trainers have left the slices of all earlier releases. That stays true, however old this copy gets.
     pub oldest_serial: u64,
 }
 
-impl JobRecord {
+impl WorkerRecord {
     /// Blocks, for one small read. A record that makes no sense, or is not of its store's job, counts as none.
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>, OpenError> {
         let Some(header) = Header::read(disk)? else { return Ok(None) };
         let Ok((version, fields)) = postcard::take_from_bytes(&header.worker_record) else { return Ok(None) };
-        let record = match version {
+        let saved = match version {
             VERSION => postcard::from_bytes::<Self>(fields).ok(),
-            3 => Self::from_version_3(fields),
+            3 | 5 => legacy::worker_record(version, fields).map(|old| {
+                let OldWorkerRecord { term, holder, course, discards, oldest_serial } = old;
+                Self { term, holder, course, discards, oldest_serial }
+            }),
             found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
         };
-        Ok(record.filter(|record| record.state.spec.is_valid() && record.state.spec.id() == header.job))
-    }
-
-    /// What 0.1.0 stored.
-    fn from_version_3(fields: &[u8]) -> Option<Self> {
-        type OldRoster = (RunId, Term, u64, Membership, Vec<String>, Vec<String>, Option<Membership>, Launch);
-        type OldRecord = (Term, JobSpec, OldRoster, Option<Release>, Option<Portion>, bool, SavedDiscards);
-        let (term, spec, roster, release, jump, is_filling, discards): OldRecord =
-            postcard::from_bytes(fields).ok()?;
-        let (run, changed_in, version, members, removed, evicted, first_members, launch) = roster;
-        let roster = Roster {
-            run,
-            term: changed_in,
-            version,
-            removed,
-            evicted,
-            first_members,
-            launch,
-            founders: None,
-            ..Roster::first(members)
-        };
-        Some(Self {
-            term,
-            oldest_serial: release.as_ref().map_or(0, |release| release.serial),
-            state: JobState { spec, roster, release, jump, is_filling },
-            discards,
-            seal: None,
-        })
+        let fits =
+            |record: &JobRecord| record.payload.spec.is_valid() && record.payload.spec.id() == header.job;
+        Ok(saved.filter(|saved| saved.holder.record().is_none_or(fits)))
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -73,77 +59,136 @@ impl JobRecord {
     }
 }
 
-/// Keeps the copy on disk up to date, with one save at a time.
+/// Takes part in ballots, and keeps the copy on disk up to date with one save at a time.
+///
+/// A vote waits for the save that covers it, and goes even if that fails. The process still remembers, and if it
+/// restarts, its disk counts as one that was put back from a copy.
 #[derive(Default)]
-pub struct RecordSaver {
-    /// Present if the record has changed since the last save began.
+pub struct RecordKeeper {
+    holder: JobHolder,
+    /// Present if anything has changed since the last save began.
     due_at: Option<Time>,
-    saving: Option<Contents>,
-    /// Of this process's last save that succeeded. What it read as it started may never have been synced.
-    saved_roster: u64,
-    /// The release in the last save that has ended, well or not.
-    tried: Option<Release>,
+    /// The number of the record in the save under way.
+    saving: Option<BallotNumber>,
+    /// The same of the last save that has ended, well or not.
+    tried: BallotNumber,
+    vote: Option<(FromHolder, Awaits)>,
+    /// Since when votes have waited, with no save ending.
+    waiting_since: Option<Time>,
     /// Why the last save failed, if it did.
     failure: Option<String>,
 }
 
-/// What others wait to have saved.
-struct Contents {
-    roster_digest: u64,
-    release: Option<Release>,
+#[derive(PartialEq)]
+enum Awaits {
+    NextSave,
+    SaveUnderWay,
+    Nothing,
 }
 
-impl RecordSaver {
+impl RecordKeeper {
+    pub fn new(holder: JobHolder) -> Self {
+        // What was read at the start may never have been synced.
+        Self { holder, due_at: Some(Time::ZERO), ..Self::default() }
+    }
+
+    pub fn holder(&self) -> &JobHolder {
+        &self.holder
+    }
+
+    /// Takes a step of a master's ballot. Absent if the worker refuses it.
+    pub fn take_request(&mut self, now: Time, request: ToHolder) -> Option<()> {
+        let vote = match request {
+            ToHolder::Fetch => {
+                let whole = Patch::between(None, self.holder.record()?);
+                self.vote = Some((FromHolder::Record(Arc::new(whole)), Awaits::Nothing));
+                return Some(());
+            }
+            ToHolder::Ask(run, ballot) => {
+                FromHolder::Promised { ballot, record: self.holder.promise(run, ballot).ok()? }
+            }
+            ToHolder::Propose(patch) => {
+                self.holder.accept(self.apply(&patch)?).ok()?;
+                FromHolder::Saved(patch.number())
+            }
+            ToHolder::Commit(_) => return None,
+        };
+        self.vote = Some((vote, Awaits::NextSave));
+        self.waiting_since.get_or_insert(now);
+        self.note_change();
+        Some(())
+    }
+
+    /// Takes the committed record that a directive brings, and returns it. The worker may hold a later proposal.
+    pub fn learn(&mut self, patch: &Patch) -> Option<JobRecord> {
+        let record = self.apply(patch).filter(|record| record.is_committed)?;
+        if self.holder.learn(record.clone()) {
+            self.note_change();
+        }
+        Some(record)
+    }
+
+    /// A store holds one job's samples, so no record of another is taken.
+    fn apply(&self, patch: &Patch) -> Option<JobRecord> {
+        let held = self.holder.record();
+        patch.apply(held).filter(|new| held.is_none_or(|held| held.payload.spec == new.payload.spec))
+    }
+
+    /// The vote that may be sent, if there is one. A worker that has no store to save in does not wait for one.
+    pub fn take_vote(&mut self, now: Time, can_save: bool) -> Option<FromHolder> {
+        let waits = can_save && !self.hangs(now);
+        self.waiting_since.take_if(|_| !can_save);
+        self.vote.take_if(|(_, awaits)| !waits || *awaits == Awaits::Nothing).map(|(vote, _)| vote)
+    }
+
+    fn hangs(&self, now: Time) -> bool {
+        self.waiting_since.is_some_and(|since| now >= since + HANGS_AFTER)
+    }
+
     pub fn note_change(&mut self) {
         self.due_at = Some(Time::ZERO);
     }
 
-    /// Zero while another may be taking its place on the disk.
-    pub fn saved_roster(&self) -> u64 {
-        let digest = self.saved_roster;
-        if self.saving.as_ref().is_none_or(|next| next.roster_digest == digest) { digest } else { 0 }
+    /// Whether trainers may have the release in this record. If they had it before the disk does, a crash could undo
+    /// it under them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
+    pub fn has_dealt_with(&self, record: BallotNumber) -> bool {
+        self.tried >= record
     }
 
-    /// Whether trainers may have this release. If they had it before the disk does, a crash could undo it under
-    /// them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
-    pub fn has_dealt_with(&self, release: Option<&Release>) -> bool {
-        self.tried.as_ref() == release
-    }
-
-    pub fn problem(&self) -> Option<String> {
-        self.failure.clone()
+    pub fn problem(&self, now: Time) -> Option<String> {
+        let hang = || self.hangs(now).then(|| "its disk does not answer".to_owned());
+        self.failure
+            .clone()
+            .or_else(hang)
+            .map(|cause| format!("cannot save its copy of the job record: {cause}"))
     }
 
     pub fn save_if_due(
         &mut self,
         now: Time,
-        record: impl FnOnce() -> JobRecord,
+        record: impl FnOnce(JobHolder) -> WorkerRecord,
         store: &Store,
         pool: &mut dyn DiskPool,
     ) {
         if self.saving.is_none() && self.due_at.take_if(|at| now >= *at).is_some() {
-            let record = record();
-            let header = Header { worker_record: record.encode(), ..store.header().clone() };
-            let JobState { roster, release, .. } = record.state;
-            self.saving = Some(Contents { roster_digest: roster.digest(), release });
-            pool.submit(Task::SaveRecord(header));
+            let worker_record = record(self.holder.clone()).encode();
+            self.saving = Some(self.holder.record().map(|record| record.number).unwrap_or_default());
+            if let Some((_, awaits @ Awaits::NextSave)) = &mut self.vote {
+                *awaits = Awaits::SaveUnderWay;
+            }
+            pool.submit(Task::SaveRecord(Header { worker_record, ..store.header().clone() }));
         }
     }
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
-        let Contents { roster_digest, release } = self.saving.take().expect("a save was begun");
-        self.tried = release;
-        match outcome {
-            Ok(()) => (self.saved_roster, self.failure) = (roster_digest, None),
-            Err(error) => {
-                tracing::warn!(%error, "cannot save this worker's copy of the job record");
-                // It may have reached the disk all the same.
-                if roster_digest != self.saved_roster {
-                    self.saved_roster = 0;
-                }
-                self.failure = Some(format!("cannot save its copy of the job record: {error}"));
-                self.due_at.get_or_insert(now + TRY_AGAIN_AFTER);
-            }
+        (self.tried, self.waiting_since) = (self.saving.take().expect("a save was begun"), None);
+        if let Some((_, awaits @ Awaits::SaveUnderWay)) = &mut self.vote {
+            *awaits = Awaits::Nothing;
+        }
+        self.failure = outcome.err().map(|error| error.to_string());
+        if let Some(error) = &self.failure {
+            tracing::warn!(%error, "cannot save this worker's copy of the job record");
+            self.due_at.get_or_insert(now + TRY_AGAIN_AFTER);
         }
     }
 }

@@ -20,7 +20,7 @@
 //! | `cache` | the samples: from a block to a durable, verified copy, within the disk budget |
 //! | `storage` | whether the cache is open yet |
 //! | `epoch` | what the master's orders mean: which slice trainers may read, and which comes next |
-//! | `job_record` | this worker's copy of the job record |
+//! | `job_record` | this worker's copy of the job record, and its votes |
 //! | `receive` | the transport, the end of a stream, and fetching what the stream did not bring |
 //! | `serve` | passing samples on to other workers |
 //! | `needs` | when the master is told what this worker lacks, and how far the stream may go |
@@ -50,6 +50,6 @@ mod trainers;
 pub use self::{
     config::{TrainerFiles, WorkerConfig},
     event_loop::Worker,
-    job_record::JobRecord,
+    job_record::WorkerRecord,
     tasks::{DiskPool, Done, InlinePool, Task},
 };

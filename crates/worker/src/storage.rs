@@ -43,6 +43,10 @@ impl Storage {
         if let Self::Open(cache) = self { Some(cache) } else { None }
     }
 
+    pub fn has_failed_to_open(&self) -> bool {
+        matches!(self, Self::Closed { failure: Some(_), .. } | Self::Opening { failure: Some(_) })
+    }
+
     /// What is wrong with the disk, and the remedy.
     pub fn problem(&self, now: Time) -> Option<String> {
         match self {

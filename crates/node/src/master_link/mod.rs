@@ -1,15 +1,15 @@
 //! A node's link to whichever master leads, and the fence against those that no longer do.
 
 mod search;
-mod voter;
 
 use std::time::Duration;
 
-use reshuffle_plan::{JobId, Membership};
+use reshuffle_plan::JobId;
 use reshuffle_wire::{
+    ballot::Standing,
     control::{FromMaster, Order, RoleInfo, RunId, Term, ToMaster},
-    election::{RollCall, RoundId, Standing, Voter},
     message::{self, DecodeError},
+    record::JobName,
 };
 
 pub use self::search::SETTLED_AFTER;
@@ -18,10 +18,13 @@ use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 /// How often a node reports even when nothing has changed.
 pub const HEARTBEAT: Duration = ms(200);
-const REDIAL_AFTER: Duration = ms(100);
+const REDIAL_AFTER: Duration = ms(50);
+/// All nodes lose their master at once, so each puts its next call off by a part of this, or in a large job of so much
+/// for each worker.
+const LEAST_SPREAD: Duration = ms(100);
+const SPREAD_FOR_EACH_WORKER: Duration = Duration::from_micros(250);
 /// Longer than an election takes, so that the next master tried is likely to be the leader.
 const GIVE_UP_AFTER: Duration = ms(4000);
-const MOST_PATIENCE: Duration = ms(32_000);
 /// If the election is not over after all, going back to the silent master would cost that long again.
 const AVOID_SILENT_FOR: Duration = ms(1500);
 /// A master of another job may be there for hours.
@@ -37,18 +40,20 @@ pub struct MasterLink {
     session: Option<Session>,
     /// When to dial if there is no session, or to give the session up if there is.
     deadline: Time,
-    /// For how long a master that has spoken may be silent. It is while it saves, and an election is lost with its
-    /// links, so this doubles whenever one is given up before it has a quorum.
-    patience: Duration,
+    /// Over how long the job's nodes spread their calls.
+    spread: Duration,
     heartbeat_at: Time,
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
     search: Search,
     /// The highest that any master has given an order in.
     term: Term,
-    voter: Voter,
+    /// From `--job`, a worker's record or the first master.
+    name: Option<JobName>,
     /// A node serves one job for all its life.
     job: Option<JobId>,
+    /// Of a worker's record.
+    run: Option<RunId>,
     /// What was last found in place of the job's master, since that one was last heard.
     wrong_job: Option<String>,
 }
@@ -58,23 +63,20 @@ struct Session {
     link: LinkId,
     address: usize,
     is_welcomed: bool,
-    /// The members of the last roster that it carried.
-    roster: Option<Membership>,
-    /// That roster's run, and the last round that the node has answered.
-    answered: (RunId, RoundId),
 }
 
 impl MasterLink {
-    pub fn new(identity: Identity, addresses: Vec<String>, term: Term) -> Self {
+    pub fn new(identity: Identity, name: Option<JobName>, addresses: Vec<String>, term: Term) -> Self {
         assert!(!addresses.is_empty(), "a node needs a master's address");
         Self {
-            voter: Voter { knows_other_masters: addresses.len() > 1, ..Voter::default() },
+            name,
+            run: None,
             identity,
             addresses,
             next: 0,
             session: None,
             deadline: Time::ZERO,
-            patience: GIVE_UP_AFTER,
+            spread: LEAST_SPREAD,
             heartbeat_at: Time::ZERO,
             avoided: None,
             search: Search::default(),
@@ -84,9 +86,13 @@ impl MasterLink {
         }
     }
 
-    pub fn with_folder_secret(mut self, secret: u64) -> Self {
-        self.voter.folder_secret = secret;
-        self
+    pub fn set_job_size(&mut self, workers: u32) {
+        self.spread = LEAST_SPREAD.max(SPREAD_FOR_EACH_WORKER * workers);
+    }
+
+    /// The incarnation is random, and so gives each node its own place in the spread.
+    fn redial_after(&self) -> Duration {
+        REDIAL_AFTER + self.spread * (self.identity.incarnation % 1024) / 1024
     }
 
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
@@ -96,14 +102,6 @@ impl MasterLink {
 
     pub fn is_welcomed(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_welcomed)
-    }
-
-    /// Until a worker has caught up, its master may have taken old heartbeats for a quorum, and its disk be too old to tell.
-    /// A job's only master can be behind only by coming back on an old disk itself.
-    pub fn may_be_superseded(&self) -> bool {
-        let is_directed = self.session.as_ref().is_some_and(|session| session.roster.is_some());
-        (self.voter.knows_other_masters || self.search.is_unproven() || !is_directed)
-            && !self.voter.is_caught_up
     }
 
     pub fn term(&self) -> Term {
@@ -131,11 +129,6 @@ impl MasterLink {
         format!("the master at {}{why}", self.addresses.join(", "))
     }
 
-    /// What the other masters have said, while the present one lacks a quorum.
-    pub fn roll_call(&self, now: Time) -> Option<RollCall> {
-        self.search.roll_call(now, &self.addresses, self.session.as_ref()?.address)
-    }
-
     pub fn will_dial(&self, now: Time) -> bool {
         now >= self.deadline
     }
@@ -147,47 +140,39 @@ impl MasterLink {
         }
         let Some(session) = &self.session else { return self.deadline };
         let wake = self.deadline.min(self.heartbeat_at.max(now + ms(1)));
-        wake.min(self.search.poll(now, &self.addresses, session.address, out))
+        wake.min(self.search.poll(now, self.redial_after(), &self.addresses, session.address, out))
     }
 
-    fn dial(&mut self, now: Time, role: RoleInfo, out: &mut Outbox) {
+    fn dial(&mut self, now: Time, mut role: RoleInfo, out: &mut Outbox) {
         if let Some(silent) = &self.session {
             self.avoided = Some((silent.address, now + AVOID_SILENT_FOR));
-            if self.search.lacks_quorum() {
-                self.patience = MOST_PATIENCE.min(self.patience * 2);
-            }
         }
         self.hang_up(now, out);
         let is_avoided = self.avoided.is_some_and(|(silent, until)| silent == self.next && now < until);
         let address = (self.next + usize::from(is_avoided)) % self.addresses.len();
         self.next = (address + 1) % self.addresses.len();
 
-        if let RoleInfo::Worker { remembered: Some(state), .. } = &role {
-            self.job = Some(state.spec.id());
+        if let RoleInfo::Worker(info) = &mut role {
+            (info.masters, info.dialled) = (self.addresses.clone(), address as u32);
+            if let Some(label) = &info.holder.record {
+                (self.job, self.run) = (Some(label.job.id), Some(label.run));
+                self.name = self.name.take().or_else(|| label.name.clone());
+            }
         }
         let link = out.dial_master(&self.addresses[address]);
         let Identity { name, incarnation } = self.identity.clone();
-        let is_blank = matches!(role, RoleInfo::Worker { .. }) && self.job.is_none();
-        self.search.blank_worker = is_blank.then(|| name.clone());
-        let masters = if self.voter.knows_other_masters { self.addresses.clone() } else { Vec::new() };
-        let (term_seen, role, voter) =
-            (self.term, role.into(), Voter { masters, ..self.voter.clone() }.into());
-        out.send(link, &ToMaster::Hello { term_seen, name, incarnation, role, voter });
-        self.session =
-            Some(Session { link, address, is_welcomed: false, roster: None, answered: Default::default() });
+        let (job, term_seen) = (self.name.clone(), self.term);
+        out.send(link, &ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() });
+        self.session = Some(Session { link, address, is_welcomed: false });
         (self.deadline, self.heartbeat_at) = (now + GIVE_UP_AFTER, now);
     }
 
     /// Returns the order if it is one for the node itself to act on.
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) -> Option<Order> {
         let message = message::decode::<FromMaster>(body);
-        if let Ok(FromMaster { order: Order::Standing(standing), .. }) = &message {
-            voter::note_void(&mut self.voter, standing);
-        }
         if let Some(address) = self.search.end(link) {
             out.close(link);
             if let Ok(FromMaster { order: Order::Standing(standing), .. }) = message {
-                self.search.note_answer(now, address, standing);
                 self.move_if_better(now, address, standing, out);
             }
             return None;
@@ -195,7 +180,7 @@ impl MasterLink {
         let FromMaster { term, order } = match message {
             Ok(message) => message,
             Err(DecodeError::OtherVersion(other)) => {
-                FromMaster { term: 0, order: Order::WrongJob(other.to_string()) }
+                FromMaster { term: Term(0), order: Order::WrongJob(other.to_string()) }
             }
             Err(DecodeError::Malformed(_)) => {
                 self.hang_up(now, out);
@@ -207,16 +192,11 @@ impl MasterLink {
         match order {
             Order::Alive => {}
             Order::Refused(line) => out.fail(line),
-            order @ Order::OtherCorpus { .. } => return Some(order),
+            order @ (Order::OtherCorpus { .. } | Order::NameIsTaken) => return Some(order),
+            // A ballot is fenced by its number.
+            order @ Order::Ballot(_) => return Some(order),
             Order::WrongJob(line) => self.pass_over(now, line, out),
-            Order::NameIsTaken => {
-                self.voter.was_turned_away = true;
-                return Some(Order::NameIsTaken);
-            }
             Order::Ping { number } => self.send(&ToMaster::Pong { number }, out),
-            Order::Standing(Standing { job, .. }) if self.is_other_job(job) => {
-                self.pass_over(now, OTHER_JOB.into(), out)
-            }
             Order::Welcome { spec, .. } if self.is_other_job(spec.id()) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
             }
@@ -234,10 +214,7 @@ impl MasterLink {
     }
 
     fn hear(&mut self, now: Time) {
-        if self.search.has_quorum_since().is_some_and(|since| now >= since + self.patience) {
-            self.patience = GIVE_UP_AFTER;
-        }
-        self.deadline = now + self.patience;
+        self.deadline = now + GIVE_UP_AFTER;
     }
 
     fn is_other_job(&self, job: JobId) -> bool {
@@ -247,50 +224,38 @@ impl MasterLink {
     /// Lets an order pass only from a master that has welcomed the node, in a term no older than any seen.
     fn fence(&mut self, now: Time, term: Term, order: Order, out: &mut Outbox) -> Option<Order> {
         let session = self.session.as_mut()?;
-        let is_acceptable = match (&order, &session.roster) {
+        let is_acceptable = match &order {
             _ if term < self.term => false,
-            (Order::Welcome { spec, .. }, _) => spec.is_valid(),
-            (Order::Poll(poll), Some(roster)) => voter::vote(&mut self.voter, term, poll, roster),
-            (Order::Poll(_), None) => false,
+            Order::Welcome { spec, .. } => spec.is_valid(),
             _ => session.is_welcomed,
         };
         if !is_acceptable {
-            tracing::warn!(term, newest = self.term, "refused an order");
+            tracing::warn!(%term, newest = %self.term, "refused an order");
             self.hang_up(now, out);
             return None;
         }
         self.term = term;
-        match &order {
-            Order::Welcome { spec, .. } => {
-                (session.is_welcomed, self.wrong_job, self.job) = (true, None, Some(spec.id()));
-                self.search.blank_worker = None;
-                out.actions.push(Action::Follow(session.link));
-            }
-            Order::Direct(directive) => {
-                if let Some(roster) = &directive.roster {
-                    (session.roster, session.answered.0) = (Some(roster.members.clone()), roster.run);
-                }
-                if let Some((serial, ..)) = directive.release {
-                    self.search.set_serial(serial);
-                }
-            }
-            Order::Poll(poll) => {
-                session.answered.1 = RoundId(term, poll.master, poll.round);
-                self.send(&ToMaster::Vote { round: poll.round }, out);
-            }
-            Order::CaughtUp => {
-                (self.voter.is_caught_up, self.voter.caught_up_in) = (true, session.answered);
-                self.voter.voided = None;
-            }
-            _ => {}
+        if let Order::Welcome { job, spec, .. } = &order {
+            (session.is_welcomed, self.wrong_job, self.job) = (true, None, Some(spec.id()));
+            self.name = self.name.take().or_else(|| job.clone());
+            out.actions.push(Action::Follow(session.link));
         }
         Some(order)
     }
 
     fn move_if_better(&mut self, now: Time, address: usize, other: Standing, out: &mut Outbox) {
-        if self.session.is_some() && self.search.prefers(now, address, &other, self.job.is_some()) {
+        // A master of another job or run would turn this node or its fellows away, however far it has got.
+        let is_our_run = |(job, run)| {
+            !self.is_other_job(job)
+                && self
+                    .run
+                    .or(self.search.present_run().filter(|_| !other.has_quorum))
+                    .is_none_or(|ours| ours == run)
+        };
+        let is_ours = (self.name.is_none() || self.name == other.name) && other.run.is_none_or(is_our_run);
+        if self.session.is_some() && is_ours && self.search.prefers(now, &other) {
             tracing::info!(to = self.addresses[address], "moving to another master");
-            self.send(&ToMaster::Leaving { term: other.ballot.term }, out);
+            self.send(&ToMaster::Leaving { term: other.term }, out);
             self.hang_up(now, out);
             (self.next, self.avoided, self.deadline) = (address, None, now);
         }
@@ -298,9 +263,7 @@ impl MasterLink {
 
     /// For a worker that finds, only after the welcome, that its disk belongs to another job.
     pub fn disown_job(&mut self, now: Time, line: String, out: &mut Outbox) {
-        let Voter { knows_other_masters, folder_secret, .. } = self.voter;
-        (self.job, self.term, self.voter) =
-            (None, 0, Voter { knows_other_masters, folder_secret, ..Voter::default() });
+        (self.job, self.run, self.term) = (None, None, Term(0));
         self.pass_over(now, line, out);
     }
 
@@ -318,16 +281,16 @@ impl MasterLink {
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
         if self.search.end(link).is_none() {
-            (self.session, self.deadline) = (None, now + REDIAL_AFTER);
+            (self.session, self.deadline) = (None, now + self.redial_after());
         }
     }
 
-    fn hang_up(&mut self, now: Time, out: &mut Outbox) {
+    pub fn hang_up(&mut self, now: Time, out: &mut Outbox) {
         if let Some(session) = self.session.take() {
             out.close(session.link);
         }
         self.search.stop(out);
-        self.deadline = now + REDIAL_AFTER;
+        self.deadline = now + self.redial_after();
     }
 
     pub fn heartbeat_is_due(&self, now: Time) -> bool {
@@ -354,7 +317,7 @@ mod tests {
     #[test]
     fn a_silent_master_is_passed_over_while_a_standby_is_being_elected() {
         let identity = Identity { name: "r0".into(), incarnation: 1 };
-        let mut link = MasterLink::new(identity, vec!["paused".into(), "standby".into()], 0);
+        let mut link = MasterLink::new(identity, None, vec!["paused".into(), "standby".into()], Term(0));
         let dialled = [0, 4000, 4200, 5400, 5600].map(|now| {
             let mut out = Outbox::default();
             link.poll(ms(now), &mut out, || RoleInfo::Relay { address: String::new() });
@@ -369,30 +332,19 @@ mod tests {
         assert_eq!(dialled.map(Option::unwrap), ["paused", "standby", "standby", "standby", "paused"]);
     }
 
-    /// Dials, and hears these standings, each so long after that. Returns how long it then bears silence.
-    fn patience_after(link: &mut MasterLink, standings: &[(u64, bool)]) -> Duration {
-        let (dialled_at, mut out) = (link.deadline, Outbox::default());
-        link.poll(dialled_at, &mut out, || RoleInfo::Relay { address: String::new() });
-        let mut now = dialled_at;
-        for &(after, has_quorum) in standings {
-            now = dialled_at + ms(after);
-            let order = Order::Standing(search::tests::standing(has_quorum));
-            let message = message::encode(&FromMaster { term: 0, order });
-            link.receive(now, LinkId(1), &message[message::LENGTH_BYTES..], &mut out);
-        }
-        link.deadline - now
-    }
-
     #[test]
-    fn nodes_outwait_a_master_whose_every_save_breaks_off_its_election() {
-        let identity = Identity { name: "r0".into(), incarnation: 1 };
-        let mut link = MasterLink::new(identity, vec!["slow".into(), "slow too".into()], 0);
-        let waits = [(); 5].map(|()| patience_after(&mut link, &[(0, false)]).as_secs());
-        assert_eq!(waits, [4, 8, 16, 32, 32]);
-        assert_eq!(patience_after(&mut link, &[]), GIVE_UP_AFTER, "for one that has not spoken");
-        assert_eq!(patience_after(&mut link, &[(0, true), (10_000, true)]), MOST_PATIENCE);
-        for _ in 0..2 {
-            assert_eq!(patience_after(&mut link, &[(0, true), (32_000, true)]), GIVE_UP_AFTER);
-        }
+    fn the_workers_of_a_large_job_spread_their_calls_over_a_second() {
+        let due = [0, 512, 1023].map(|incarnation| {
+            let mut link = MasterLink::new(
+                Identity { name: "w0".into(), incarnation },
+                None,
+                vec!["m0".into()],
+                Term(0),
+            );
+            link.set_job_size(4000);
+            link.closed(ms(0), LinkId(1));
+            link.deadline.as_millis()
+        });
+        assert_eq!(due, [50, 550, 1049]);
     }
 }

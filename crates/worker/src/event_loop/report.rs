@@ -17,8 +17,8 @@ impl Worker {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             let ask = (report.asking, report.resuming, report.asks_early);
-            let known = (report.release_serial, report.roster_version, report.saved_roster);
-            (known, ask, progress, report.address.is_some(), report.roll_call.clone())
+            let known = (report.release_serial, report.roster_version);
+            (known, ask, progress, report.address.is_some())
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -29,6 +29,12 @@ impl Worker {
         if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Worker(report.clone()), out);
             self.last_report = report;
+        }
+        // After the report, so that the master knows of any request that was taken back before the vote.
+        if let Some(vote) =
+            self.record.take_vote(now, self.spec.is_some() && !self.storage.has_failed_to_open())
+        {
+            self.master.send(&ToMaster::Vote(vote), out);
         }
     }
 
@@ -56,8 +62,6 @@ impl Worker {
         WorkerReport {
             release_serial: state.map_or(0, |state| state.job.serial()),
             roster_version: state.map_or(0, |state| state.job.roster.version),
-            saved_roster: self.record.saved_roster(),
-            roll_call: self.master.roll_call(now).map(Box::new),
             asking,
             resuming: resuming.flatten(),
             asks_early: self.trainers.early_start().is_some(),
@@ -76,7 +80,7 @@ impl Worker {
                 .or_else(|| self.trainers.problem())
                 .or_else(|| self.pool.problem())
                 .or_else(|| self.receiver.transport.problem(now))
-                .or_else(|| self.record.problem()),
+                .or_else(|| self.record.problem(now)),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),

@@ -23,10 +23,10 @@ impl TrainerSessions {
         state: &EpochState,
         cache: &mut SampleCache,
     ) -> Option<Answer> {
-        let refuse = |refusal| (!state.may_be_misled).then_some(Answer::Message(Response::Refused(refusal)));
+        let refuse = |refusal| Some(Answer::Message(Response::Refused(refusal)));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
-            Request::Epoch { .. } if state.awaits_save || state.may_be_misled => return None,
+            Request::Epoch { .. } if state.awaits_save => return None,
             Request::Epoch { .. } if self.awaits_a_rank => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
@@ -90,13 +90,13 @@ impl TrainerSessions {
     fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {
         SliceHeader {
             lease,
-            job: state.job.spec.id(),
+            job: state.spec.id(),
             serial: release.serial,
             epoch: release.epoch,
             members: release.members.clone(),
             worker: self.name.clone(),
             count: count as u32,
-            corpus_samples: state.job.spec.sizes.samples(),
+            corpus_samples: state.spec.sizes.samples(),
             rest: state.released_rest().cloned(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),

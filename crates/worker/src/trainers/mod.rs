@@ -394,7 +394,7 @@ impl TrainerSessions {
             return;
         }
         for Waiter { request, .. } in self.waiters.values() {
-            let is_met = |ask: &Ask| ask.is_met(state) && !state.may_be_misled;
+            let is_met = |ask: &Ask| ask.is_met(state);
             let asked = || Ask::of(request).filter(is_met).and(state.leased());
             if let Some(lease) = lease_in(request).or_else(|| Some(asked()?.1)) {
                 state.note_reader(lease);

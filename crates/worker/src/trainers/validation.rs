@@ -145,7 +145,7 @@ impl ValidationSessions {
         cache: &mut SampleCache,
     ) -> Option<Answer> {
         let (job, refuse) = (&state.job, |refusal| Some(Answer::Message(Response::Refused(refusal))));
-        if job.spec.sizes.validation_ids().is_empty() {
+        if state.spec.sizes.validation_ids().is_empty() {
             let line = "this job has no validation split; start it with --validation GLOB";
             return refuse(Refusal::Invalid(line.into()));
         }
@@ -176,12 +176,12 @@ impl ValidationSessions {
         let header = SliceHeader {
             serial: 0,
             lease: NO_LEASE,
-            job: job.spec.id(),
+            job: state.spec.id(),
             epoch: 0,
             members: part.members.clone(),
             worker: self.name.clone(),
             count: part.samples.len() as u32,
-            corpus_samples: job.spec.sizes.validation_ids().len() as u32,
+            corpus_samples: state.spec.sizes.validation_ids().len() as u32,
             rest: None,
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),

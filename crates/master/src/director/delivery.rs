@@ -10,7 +10,7 @@ use reshuffle_plan::{Needs, SEGMENTS, Stream};
 use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderReport};
 
 use super::{
-    Master,
+    Director,
     callers::{NodeKind, WorkerSlot},
     segments::SegmentScheduler,
 };
@@ -100,7 +100,7 @@ impl Stopwatch {
     }
 }
 
-impl Master {
+impl Director {
     /// Hands senders the segments that workers have room for, and notes when the stream is over.
     pub(super) fn drive_stream(&mut self, now: Time, out: &mut Outbox) {
         let Some(goal) = self.goal() else { return };
@@ -108,7 +108,7 @@ impl Master {
         if goal.stream == Stream::Exchange {
             return self.watch_exchange(now, goal, out);
         }
-        if !self.record.state.is_filling && self.may_jump() {
+        if !self.state.is_filling && self.may_jump() {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);
         }
@@ -221,13 +221,13 @@ impl Master {
             if let Some(node) = self.nodes.get_mut(&link) {
                 node.told.directive = None;
             }
-            self.has_news = true;
+            self.has_taken_work_back = true;
         }
     }
 
     /// Whether trainers have begun to ask for a jump. Until there are enough of them to turn the link, it rests.
     fn may_jump(&self) -> bool {
-        let state = &self.record.state;
+        let state = &self.state;
         let [coming, current] =
             [state.coming(), state.release.as_ref().map(Release::portion)].map(|it| it.map(|it| it.id()));
         let asks = self.members().filter_map(|(_, slot)| self.requested(slot)).map(|ask| Some(ask.id()));
@@ -238,7 +238,7 @@ impl Master {
 
     /// The first segment that somebody worth waiting for has no room for.
     fn segment_limit(&mut self, now: Time, goal: GoalId) -> u32 {
-        let workers = self.record.state.roster.members.count() as usize;
+        let workers = self.state.roster.members.count() as usize;
         let holding_back = self
             .members()
             .filter(|(_, slot)| !slot.cannot_open_its_store())
@@ -247,12 +247,12 @@ impl Master {
         let (live, quiet): (Vec<_>, Vec<_>) = holding_back.partition(|(slot, _)| slot.is_live(now));
 
         // The longer a stream takes, the less a wait weighs beside a slice sent plain.
-        let last_wait_s = self.record.epochs.last().map_or(0.0, |last| last.wait_s);
+        let last_wait_s = self.log.epochs.last().map_or(0.0, |last| last.wait_s);
         let wait_for_a_few = Duration::try_from_secs_f64(last_wait_s / 16.0)
             .unwrap_or_default()
             .clamp(WAIT_FOR_A_FEW, WAIT_FOR_MANY);
         let longest_wait = |slot: &WorkerSlot| match slot.incarnation {
-            None if self.record.state.release.is_none() => WAIT_AT_THE_START,
+            None if self.state.release.is_none() => WAIT_AT_THE_START,
             _ if quiet.len() <= (workers / 20).max(2) => wait_for_a_few,
             _ => WAIT_FOR_MANY,
         };

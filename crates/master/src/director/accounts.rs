@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reshuffle_wire::{control::Tally, frame::Incarnation, status::EpochFigures};
 
-use super::Record;
+use crate::Logbook;
 
 #[derive(Default)]
 pub struct Accounts {
@@ -23,13 +23,14 @@ impl Accounts {
         &mut self,
         relay: Incarnation,
         tallies: [(u64, Tally); 2],
-        record: &mut Record,
+        open_serial: u64,
+        log: &mut Logbook,
     ) -> bool {
         let mut was_missing = false;
         for (serial, tally) in tallies {
-            if serial == record.state.open_serial() {
+            if serial == open_serial {
                 self.keep(serial, relay, tally);
-            } else if let Some(figures) = record.epochs.last_mut().filter(|last| last.serial == serial) {
+            } else if let Some(figures) = log.epochs.last_mut().filter(|last| last.serial == serial) {
                 let is_first = self.keep(serial, relay, tally);
                 let (total, saved_bytes) = (self.total(serial), figures.link_bytes);
                 // An earlier master may have counted relays that this one has not heard from.
@@ -72,37 +73,30 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
-    use reshuffle_wire::control::{JobState, Release, Roster};
-
     use super::*;
 
     const CONTROL_BYTES: u64 = 2700;
 
     /// As left by a master that made release 1 when the relays had told it of so many bytes.
-    fn record_with(link_bytes: u64) -> Record {
-        let (members, sizes) = (Membership::numbered(1).unwrap(), SizeProfile::of(1, |_| 1));
-        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
-        let release = Some(Release { serial: 1, epoch: 0, checkpoint: None, members: members.clone() });
-        let state = JobState::new(spec, Roster::first(members), release);
+    fn log_with(link_bytes: u64) -> Logbook {
         let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
         figures.set_tally(Tally { link_bytes, ..Tally::default() });
-        Record { epochs: vec![figures], ..Record::new(2, state) }
+        Logbook { epochs: vec![figures], ..Logbook::default() }
     }
 
     /// Whether a new master saves, and the bytes that it shows, after each of two relays reports 500.
-    fn after_two_relays(mut record: Record) -> [(bool, u64); 2] {
+    fn after_two_relays(mut log: Logbook) -> [(bool, u64); 2] {
         let (mut accounts, tally) = (Accounts::default(), Tally { link_bytes: 500, ..Tally::default() });
         [1, 2].map(|relay| {
-            let saves = accounts.take_tallies(relay, [(2, Tally::default()), (1, tally)], &mut record);
-            (saves, record.epochs[0].link_bytes - CONTROL_BYTES)
+            let saves = accounts.take_tallies(relay, [(2, Tally::default()), (1, tally)], 2, &mut log);
+            (saves, log.epochs[0].link_bytes - CONTROL_BYTES)
         })
     }
 
     #[test]
     fn a_new_master_completes_the_last_releases_figures_and_never_lowers_them() {
-        assert_eq!(after_two_relays(record_with(0)), [(true, 500), (true, 1000)]);
-        assert_eq!(after_two_relays(record_with(900)), [(false, 900), (true, 1000)]);
-        assert_eq!(after_two_relays(record_with(1500)), [(false, 1500), (false, 1500)]);
+        assert_eq!(after_two_relays(log_with(0)), [(true, 500), (true, 1000)]);
+        assert_eq!(after_two_relays(log_with(900)), [(false, 900), (true, 1000)]);
+        assert_eq!(after_two_relays(log_with(1500)), [(false, 1500), (false, 1500)]);
     }
 }

@@ -9,14 +9,16 @@ use reshuffle_node::{
 };
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
+    ballot::Standing,
     control::{
-        GoalId, GoalProgress, Progress, RelayAddress, RelayAssignment, RosterKey, RunId, SenderReport, Term,
+        BallotNumber, Course, GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerInfo,
         WorkerReport,
     },
-    election::{Ballot, Restart, RoundId, Voided, Voter},
     frame::Incarnation,
     status::Presence,
 };
+
+use super::nodes::NodeHello;
 
 /// Five missed heartbeats.
 pub const SILENT_AFTER: Duration = ms(1000);
@@ -38,11 +40,7 @@ pub enum Caller {
 pub struct Applicant {
     pub name: String,
     pub incarnation: Incarnation,
-    pub folder_secret: u64,
-    pub disk: DiskLimit,
-    /// Its disk has served this job.
-    pub knows_the_job: bool,
-    pub votes: Votes,
+    pub info: WorkerInfo,
     pub heard_at: Time,
 }
 
@@ -68,7 +66,10 @@ pub struct WorkerSlot {
     pub silence: Duration,
     /// When that count last began anew.
     pub silent_since: Time,
-    pub rights: VotingRights,
+    /// As [`WorkerInfo::was_turned_away`].
+    pub was_turned_away: bool,
+    /// As of its last hello.
+    pub course: Option<Course>,
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed what it reports.
     pub report: Option<WorkerReport>,
@@ -76,63 +77,10 @@ pub struct WorkerSlot {
     /// The last that its trainers asked to resume from.
     pub checkpoint: Option<Checkpoint>,
     pub told: Told,
-    pub votes: Votes,
+    /// It has been heard since all members asked for the coming release.
+    pub has_confirmed: bool,
     pub asked_at: Time,
 }
-
-/// A worker's place in the electorate, kept in its slot so that counting needs no names.
-#[derive(Clone, Copy, Default)]
-pub struct VotingRights {
-    pub is_voter: bool,
-    pub is_required: bool,
-}
-
-/// One worker's votes. They last no longer than its link.
-#[derive(Default)]
-pub struct Votes {
-    /// In which run and by which round, if it has.
-    pub caught_up_in: Option<(RunId, RoundId)>,
-    pub knows_other_masters: bool,
-    /// The run that its folder was of as it came, or that an operator has since said to go on with.
-    pub brought_run: Option<RunId>,
-    /// How far its copy of the record had got as it came.
-    pub brought_progress: Option<Progress>,
-    /// In that copy, an operator had left under half of the voters.
-    pub brought_a_few: bool,
-    /// While it has been here, the other masters were found to be no further, or an operator has answered for them.
-    pub is_cleared: bool,
-    /// The last process to vote under its name may have had another folder, and so may still run.
-    pub may_have_a_twin: bool,
-    /// As [`Voter::was_turned_away`].
-    pub was_turned_away: bool,
-    /// The last rounds in which it was polled, and has answered.
-    pub polled: u64,
-    pub answered: u64,
-}
-
-impl Votes {
-    pub fn of(voter: &Voter) -> Self {
-        let caught_up_in = voter.is_caught_up.then_some(voter.caught_up_in);
-        let Voter { knows_other_masters, was_turned_away, .. } = *voter;
-        Self { caught_up_in, knows_other_masters, was_turned_away, ..Self::default() }
-    }
-
-    pub fn is_caught_up(&self) -> bool {
-        self.caught_up_in.is_some()
-    }
-
-    /// Whether no other master that the worker lists can know better than this one.
-    pub fn rules_out_other_masters(&self) -> bool {
-        self.is_cleared || !self.knows_other_masters
-    }
-
-    pub fn answer(&mut self, round: u64) {
-        self.answered = round.min(self.polled);
-    }
-}
-
-/// A standing's ballot, run, sign-off and voided votes, and if it lacks a quorum, its progress, whether it has heard of another, and whether it is unproven.
-type StandingKey = (Ballot, Option<RunId>, (Term, u64), Option<Voided>, Option<(Progress, bool, bool)>);
 
 /// What a link has carried so far.
 #[derive(Default)]
@@ -142,7 +90,7 @@ pub struct Told {
     pub welcome: bool,
     /// The last other process to claim the worker's name, until the worker has shown that it outlived that claim.
     pub unanswered_challenge: Option<LinkId>,
-    pub standing: Option<StandingKey>,
+    pub standing: Option<Standing>,
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.
     pub addresses: u64,
@@ -164,9 +112,9 @@ pub struct Told {
 /// A node is sent a new directive whenever one of these changes.
 #[derive(Clone, Copy, PartialEq)]
 pub struct DirectiveKey {
-    /// And whether it is sealed.
-    pub roster: (RosterKey, bool),
-    pub progress: Progress,
+    pub record: Option<BallotNumber>,
+    /// Of its release.
+    pub serial: u64,
     pub goal: Option<GoalId>,
 }
 
@@ -174,6 +122,7 @@ pub struct Node {
     pub name: String,
     pub incarnation: Incarnation,
     pub kind: NodeKind,
+    pub hello: NodeHello,
     pub heard_at: Time,
     pub told: Told,
 }
@@ -216,24 +165,15 @@ impl WorkerSlot {
             contested_until: Time::ZERO,
             silence: Duration::ZERO,
             silent_since: now,
-            rights: VotingRights::default(),
+            was_turned_away: false,
+            course: None,
             report: None,
             needs: None,
             checkpoint: None,
             told: Told::default(),
-            votes: Votes::default(),
+            has_confirmed: false,
             asked_at: now,
         }
-    }
-
-    /// Enough of the folder's secret to tell it from another's, and too little to guess the rest.
-    pub fn folder_mark(&self) -> u32 {
-        self.folder_secret.map_or(0, |secret| (secret >> 40) as u32)
-    }
-
-    /// Says that its present process has had the name since this round.
-    pub fn restart(&self, name: &str, round: RoundId) -> Option<Restart> {
-        Some(Restart(name.into(), self.incarnation?, round, self.folder_mark()))
     }
 
     pub fn presence(&self, now: Time) -> Presence {

@@ -12,17 +12,17 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Master, callers::WorkerSlot};
+use super::{Director, callers::WorkerSlot};
 
 /// How long those who missed much wait to see whether enough others did.
 const GATHER_FOR: Duration = ms(1000);
 /// Fetching always ends, since each worker paces its own. Repeating might not.
 const MAX_REPEATS: u32 = 3;
 
-impl Master {
+impl Director {
     /// How many workers make a second stream cheaper than their fetches.
     fn many(&self) -> usize {
-        (self.record.state.roster.members.count() as usize / 8).max(3)
+        (self.state.roster.members.count() as usize / 8).max(3)
     }
 
     /// Sends the stream again if trainers that went back made many workers give it up.
@@ -40,7 +40,7 @@ impl Master {
         {
             let line =
                 format!("trainers went back on {set_back} workers; sending again what that pushed out");
-            self.record.note_as(EventKind::Recovery, now, line);
+            self.log.note_as(&self.state, EventKind::Recovery, now, line);
             self.start_delivery(Some((goal.epoch, goal.stream)), repeats + 1, out);
         }
     }
@@ -61,8 +61,11 @@ impl Master {
         }
         let (repeats, may_repeat) = (delivery.repeats, delivery.repeats < MAX_REPEATS && open >= many);
         if may_repeat && waiting >= many {
-            self.record
-                .note(now, format!("{waiting} or more workers missed much of the stream; sending it again"));
+            self.log.note(
+                &self.state,
+                now,
+                format!("{waiting} or more workers missed much of the stream; sending it again"),
+            );
             self.start_delivery(Some((goal.epoch, goal.stream)), repeats + 1, out);
         } else if !may_repeat || delivery.undecided.has_run_for(now, GATHER_FOR) {
             let mut links = Vec::new();

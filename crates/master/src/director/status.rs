@@ -10,7 +10,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Master,
+    Director, Phase,
     callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
     namesakes::CONTESTED,
 };
@@ -18,29 +18,29 @@ use super::{
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
 const STRAGGLING_AFTER: Duration = ms(500);
 
-impl Master {
-    pub(super) fn send_status(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        self.order(link, Order::Status(Box::new(self.status(now))), out);
+impl Director {
+    pub fn set_obstacle(&mut self, now: Time, obstacle: Option<String>) {
+        if let (Some(line), None) = (&obstacle, &self.obstacle) {
+            self.note(now, clipped(line.clone()));
+        }
+        self.obstacle = obstacle;
     }
 
-    pub(super) fn status(&self, now: Time) -> Status {
-        let mut status = self.record.status();
-        status.master_incarnation = Some(self.ballot().master);
-        status.leads = self.is_sure_to_lead(now);
+    /// All but the job's identity, and whether this master leads.
+    pub fn status(&self, now: Time, waiting_for: String) -> Status {
+        let mut status = self.log.status(&self.state, self.term);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
-        let link_bytes = self.accounts.total(self.record.state.open_serial()).link_bytes;
+        let link_bytes = self.accounts.total(self.state.open_serial()).link_bytes;
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
             sent: self.fraction_delivered(),
             link_bytes: link_bytes.saturating_add(self.accounts.control_bytes),
             elapsed_s: last_release_s.map_or(0.0, |since| (now.as_secs_f64() - since).max(0.0)),
-            waiting_for: self.waiting_for(now),
+            waiting_for,
             blocked: self.blocked(now),
         });
         let stragglers = self.members().filter(|(_, slot)| self.is_straggling(now, slot));
-        let is_idle = self.is_idle_standby();
-        let stragglers = stragglers.filter(|_| !is_idle);
         status.stragglers = stragglers.map(|(name, _)| name.clone()).collect();
         for (name, slot) in &self.workers {
             let (report, progress) =
@@ -115,28 +115,15 @@ impl Master {
             .senders()
             .find_map(|(_, report)| report.problem.clone())
             .filter(|_| self.senders_are_blocked(now));
-        self.stepped_down(now).or(sender).or(worker).or_else(|| self.eviction_withheld.clone())
-    }
-
-    fn stepped_down(&self, now: Time) -> Option<String> {
-        (self.is_superseded() && self.is_ready_to_act() && !self.is_idle_standby()).then(|| {
-            let cause = match (self.record.term, self.election.highest_term()) {
-                (0, _) => "the job has had another master".into(),
-                (_, term) => format!("superseded by a master of term {term}"),
-            };
-            format!("{cause}; if that is gone for good: {}", self.advice_without_quorum(now))
-        })
+        sender.or(worker).or_else(|| self.obstacle.clone())
     }
 
     /// Everything that stands between now and the next release, most alarming first.
-    fn waiting_for(&self, now: Time) -> String {
-        if let Some(awaited) = self.awaited_by_launch(now) {
-            return awaited;
-        }
+    pub fn waiting_for(&self, now: Time, owes_a_vote: impl Fn(LinkId) -> bool) -> Vec<String> {
         let mut reasons = Vec::new();
         reasons.extend(self.senders().next().is_none().then(|| "a sender to start".to_owned()));
         let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
-        let lacks_relay = !has_relay && self.record.link.uses_relays();
+        let lacks_relay = !has_relay && self.log.link.uses_relays();
         reasons.extend(lacks_relay.then(|| "a relay to start".to_owned()));
         reasons.extend(
             self.senders()
@@ -147,8 +134,7 @@ impl Master {
             Some(format!("{name} ({})", slot.report.as_ref()?.problem.as_ref()?))
         };
         reasons.extend(self.members().find_map(problem));
-        let advice = self.stepped_down(now).or_else(|| self.eviction_withheld.clone());
-        reasons.extend(advice.map(|line| format!("an operator ({line})")));
+        reasons.extend(self.obstacle.as_ref().map(|line| format!("an operator ({line})")));
 
         let goal = self.goal();
         let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {
@@ -157,8 +143,8 @@ impl Master {
         };
         name("to be heard from", &|slot| !slot.is_live(now));
         name("to keep a new folder for a few seconds", &|slot| slot.kept_for.is_some());
-        if let Some((goal, coming)) = goal.zip(self.record.state.coming()) {
-            let has_asked = |slot: &WorkerSlot| self.record.state.is_filling || self.asks_for_the_goal(slot);
+        if let Some((goal, coming)) = goal.zip(self.state.coming()) {
+            let has_asked = |slot: &WorkerSlot| self.state.is_filling || self.asks_for_the_goal(slot);
             name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));
             name("to get their slices", &|slot| {
                 slot.is_live(now) && has_asked(slot) && !slot.is_ready(goal.id)
@@ -169,20 +155,24 @@ impl Master {
         } else {
             name("to ask for an epoch", &|slot| slot.is_live(now) && self.requested(slot).is_none());
         }
-        reasons.join("; ")
+        if self.awaits_confirmations() {
+            name("to confirm the release", &|slot| {
+                !slot.has_confirmed || slot.link.is_some_and(&owes_a_vote)
+            });
+        }
+        reasons
     }
 
     /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
-    pub(super) fn send_heartbeats(&mut self, now: Time, out: &mut Outbox) {
-        let (waiting_for, mut orders) = (clipped(self.waiting_for(now)), Vec::new());
-        let is_superseded = self.is_superseded();
+    pub fn send_heartbeats(&mut self, waiting_for: String, out: &mut Outbox) {
+        let (waiting_for, mut orders) = (clipped(waiting_for), Vec::new());
         for slot in self.workers.values_mut() {
             let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
-            let is_has_waiting_trainer = told.welcome
-                && !is_superseded
+            let has_waiting_trainer = told.welcome
+                && self.phase == Phase::Directing
                 && slot.report.as_ref().is_some_and(|report| report.has_waiting_trainer);
             told.is_heartbeat_due = !told.is_heartbeat_due;
-            if is_has_waiting_trainer
+            if has_waiting_trainer
                 && told.waiting_for != waiting_for
                 && (told.is_heartbeat_due || told.waiting_for.is_empty())
             {
@@ -191,7 +181,7 @@ impl Master {
             } else if told.is_heartbeat_due {
                 orders.push((link, Order::Alive));
             }
-            if !is_has_waiting_trainer {
+            if !has_waiting_trainer {
                 told.waiting_for.clear();
             }
         }

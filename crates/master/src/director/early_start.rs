@@ -12,7 +12,7 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Master, callers::WorkerSlot, segments::SegmentScheduler};
+use super::{Director, callers::WorkerSlot, segments::SegmentScheduler};
 
 /// With no more than this share of the slices missing, the layout is worth finishing, and coding against. With
 /// more, a plain stream to the next epoch costs about the same, and that epoch can start early too.
@@ -25,15 +25,15 @@ const IN_HAND_BYTES: u64 = 64 << 20;
 /// Chunks of which nothing is wanted finish at once, so a sender may seem late for a moment.
 const LATE_FOR: Duration = ms(1000);
 
-impl Master {
+impl Director {
     /// How the coming goal stands to an early start. The stream goes in reading order as soon as the first member
     /// asks for that, so that it need not begin again when the last one does. While members differ it stays as
     /// it is, since there will be no early start, and to begin again would send twice what is on its way.
     pub(super) fn early_start(&self) -> Option<EarlyStart> {
-        if self.record.state.is_filling {
+        if self.state.is_filling {
             return Some(EarlyStart::Released);
         }
-        let coming = self.record.state.coming()?;
+        let coming = self.state.coming()?;
         let askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot));
         let wishes: Vec<_> = askers.map(|(_, slot)| slot.asks_early()).collect();
         let is_asked = match (wishes.contains(&true), wishes.contains(&false)) {
@@ -53,8 +53,8 @@ impl Master {
 
     /// Whether the goal has a release before it whose slices came whole, or nearly.
     pub(super) fn begins_from_whole_slices(&self) -> bool {
-        let serial = self.record.state.open_serial() - 1;
-        let figures = self.record.epochs.iter().rev().take(2).find(|figures| figures.serial == serial);
+        let serial = self.state.open_serial() - 1;
+        let figures = self.log.epochs.iter().rev().take(2).find(|figures| figures.serial == serial);
         serial > 0 && figures.is_none_or(|figures| figures.missing_share <= NEARLY_WHOLE)
     }
 
@@ -70,7 +70,7 @@ impl Master {
 
     /// Keeps the goal and its stream going past their early release. `goal_was` is what was coming until then.
     pub(super) fn begin_filling(&mut self, goal_was: Option<Portion>) {
-        let state = &mut self.record.state;
+        let state = &mut self.state;
         (state.is_filling, state.jump) = (true, state.release.as_ref().map(Release::portion));
         for report in self.workers.values_mut().filter_map(|slot| slot.report.as_mut()) {
             report.progress = None;
@@ -85,8 +85,8 @@ impl Master {
     /// Closes the epoch's figures and frees the link for the next, once every slice is whole. The stream is cut
     /// short if the members have changed, or if nobody reads any more and it is not worth finishing. Trainers
     /// that still read then have their samples fetched as they go.
-    pub(super) fn end_filling_if_due(&mut self, now: Time, out: &mut Outbox) {
-        let state = &self.record.state;
+    pub(super) fn end_filling_if_due(&mut self, now: Time) {
+        let state = &self.state;
         let Some(release) = state.release.as_ref().filter(|_| state.is_filling) else { return };
         let goal = self.under_way().map(|delivery| delivery.goal.id);
         let progress: Vec<_> = self.members().filter_map(|(_, slot)| slot.progress(goal?)).collect();
@@ -112,7 +112,7 @@ impl Master {
         };
 
         let (serial, epoch) = (release.serial, release.epoch);
-        if let Some(figures) = self.record.epochs.last_mut().filter(|last| last.serial == serial) {
+        if let Some(figures) = self.log.epochs.last_mut().filter(|last| last.serial == serial) {
             figures.filling_s = (now.as_secs_f64() - figures.released_unix_s).max(0.0);
             figures.period_s += figures.filling_s;
             figures.missing_share = cause.map_or(0.0, |_| missing_share);
@@ -122,18 +122,18 @@ impl Master {
         }
         if let Some(cause) = cause {
             let line = format!("{cause}, so the stream of epoch {epoch} was cut short");
-            self.record.note_as(EventKind::Recovery, now, line);
+            self.log.note_as(&self.state, EventKind::Recovery, now, line);
         }
-        (self.record.state.is_filling, self.record.state.jump, self.delivery) = (false, None, None);
-        self.save(out);
+        (self.state.is_filling, self.state.jump, self.delivery) = (false, None, None);
+        self.is_log_to_be_saved = true;
     }
 
     pub(super) fn scheduler_in_reading_order(&self) -> SegmentScheduler {
-        let (state, link) = (&self.record.state, &self.record.link);
+        let (state, link) = (&self.state, &self.log.link);
         let in_hand_bytes =
             link.bits_per_second.map_or(IN_HAND_BYTES, |bits| IN_HAND_BYTES.min(bits / 8 / 2));
-        let slice_samples = state.spec.sizes.samples().div_ceil(state.roster.members.count());
-        SegmentScheduler::in_reading_order(state.spec.sizes.bytes(), slice_samples, in_hand_bytes)
+        let slice_samples = self.spec().sizes.samples().div_ceil(state.roster.members.count());
+        SegmentScheduler::in_reading_order(self.spec().sizes.bytes(), slice_samples, in_hand_bytes)
     }
 
     /// Turns the stream to the segments that trainers wait for, or will read first, and takes those away from a

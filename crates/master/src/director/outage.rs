@@ -5,7 +5,7 @@
 
 use reshuffle_node::{Outbox, Time};
 
-use super::Master;
+use super::Director;
 
 #[derive(Default)]
 pub struct TotalOutage {
@@ -14,7 +14,7 @@ pub struct TotalOutage {
     pub ended_at: Time,
 }
 
-impl Master {
+impl Director {
     pub(super) fn restart_delivery_in_outage(&mut self, now: Time, out: &mut Outbox) {
         let are_all_gone = self.members().all(|(_, slot)| slot.link.is_none() || slot.noted_silent)
             && self.members().any(|(_, slot)| slot.incarnation.is_some());

@@ -10,18 +10,18 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Master,
-    callers::{Caller, NODE_GONE_AFTER, NodeKind, Votes, WorkerSlot, clipped},
+    Director, Movement,
+    callers::{Caller, NODE_GONE_AFTER, NodeKind, WorkerSlot, clipped},
     orders::needs_to_send,
 };
 
 const MAX_GUESTS_CHECKPOINT_BYTES: usize = 8 << 20;
 
-impl Master {
+impl Director {
     /// What a worker asks for.
     /// An ask counts only if the worker made it knowing the present release and roster.
     pub(super) fn requested(&self, slot: &WorkerSlot) -> Option<Portion> {
-        let known = (self.record.state.serial(), self.record.state.roster.version);
+        let known = (self.state.serial(), self.state.roster.version);
         let report = slot.report.as_ref().filter(|it| (it.release_serial, it.roster_version) == known)?;
         let checkpoint = match report.resuming {
             Some(id) => Some(slot.checkpoint.clone().filter(|checkpoint| checkpoint.id() == id)?),
@@ -32,24 +32,48 @@ impl Master {
 
     /// Whether a worker asks for what the link works towards.
     pub(super) fn asks_for_the_goal(&self, slot: &WorkerSlot) -> bool {
-        let coming = self.record.state.coming();
+        let coming = self.state.coming();
         self.requested(slot).is_some_and(|asked| Some(asked.id()) == coming.map(|coming| coming.id()))
     }
 
-    pub(super) fn on_worker_message(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
+    /// Notes a sign of life. Returns whether a node has been admitted on that link.
+    pub fn note_heard(&mut self, now: Time, link: LinkId) -> bool {
+        match self.callers.get(&link) {
+            None => return false,
+            Some(Caller::Challenger(_)) => self.on_challenger_message(now, link),
+            Some(Caller::Node) => _ = self.nodes.entry(link).and_modify(|node| node.heard_at = now),
+            Some(Caller::Worker(name)) => {
+                let slot = self.workers.get_mut(name).expect("a worker that is connected has a slot");
+                if !slot.is_live(now) {
+                    slot.expect_backlog(now);
+                }
+                (slot.heard_at, slot.silence) = (now, Duration::ZERO);
+                if std::mem::take(&mut slot.noted_silent) {
+                    self.log.note_as(
+                        &self.state,
+                        EventKind::Recovery,
+                        now,
+                        format!("worker {name} is heard again"),
+                    );
+                }
+            }
+        }
+        true
+    }
+
+    pub fn on_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
+        match self.callers.get(&link) {
+            Some(Caller::Worker(name)) => self.on_worker_message(now, &name.clone(), message, out),
+            Some(Caller::Node) => self.on_node_message(now, link, message, out),
+            Some(Caller::Challenger(_)) | None => {}
+        }
+    }
+
+    fn on_worker_message(&mut self, now: Time, name: &str, message: ToMaster, out: &mut Outbox) {
         let Some(slot) = self.workers.get_mut(name) else { return };
-        if !slot.is_live(now) {
-            slot.expect_backlog(now);
-        }
-        (slot.heard_at, slot.silence) = (now, Duration::ZERO);
-        if std::mem::take(&mut slot.noted_silent) {
-            self.record.note_as(EventKind::Recovery, now, format!("worker {name} is heard again"));
-        }
         match message {
             ToMaster::Worker(report) => self.take_worker_report(now, name, report),
             ToMaster::Checkpoint(checkpoint) => self.take_checkpoint(now, name, checkpoint, out),
-            ToMaster::Vote { round } => slot.votes.answer(round),
-            ToMaster::Leaving { term } => self.observe_term(now, term),
             ToMaster::Pong { number } => {
                 slot.told.unanswered_challenge.take_if(|challenger| challenger.0 == number);
                 self.refuse_challenger(now, LinkId(number), name, out)
@@ -58,8 +82,10 @@ impl Master {
             ToMaster::NeedsPage { goal, page } => {
                 let asker = slot.link.filter(|_| !page.is_last);
                 // Only members have needs, so no other caller is given memory for them.
-                let most_samples =
-                    slot.index.map_or(0, |_| 2 * u64::from(self.record.state.spec.sizes.samples()));
+                let most_samples = slot
+                    .index
+                    .and(self.job.as_ref())
+                    .map_or(0, |job| 2 * u64::from(job.spec.sizes.samples()));
                 if let Some(needs) = slot.told.partial_needs.add(page, most_samples) {
                     self.take_needs(name, goal, needs, out);
                 }
@@ -103,52 +129,49 @@ impl Master {
         }
     }
 
-    /// Keeps the report, and notes in the record what has changed since the last.
+    /// Keeps the report, and notes in the logbook what has changed since the last.
     fn take_worker_report(&mut self, now: Time, name: &str, mut report: WorkerReport) {
         let Some(slot) = self.workers.get_mut(name) else { return };
         report.problem = report.problem.map(clipped);
         // An early release keeps its goal, so the goal's id does not show that a report is older than it.
-        report.progress.take_if(|_| report.release_serial != self.record.state.serial());
+        report.progress.take_if(|_| report.release_serial != self.state.serial());
         let last = slot.report.take().unwrap_or_default();
         let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
         if ask(&last) != ask(&report) {
             slot.asked_at = now.saturating_sub(report.asked_ago);
         }
         if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
-            self.record.note(now, format!("worker {name}: {problem}"));
+            self.log.note(&self.state, now, format!("worker {name}: {problem}"));
         }
         report.unicast_cause = report.unicast_cause.map(clipped);
         if let Some(cause) = report.unicast_cause.as_ref().filter(|_| last.unicast_cause.is_none()) {
-            self.record.note(now, format!("worker {name} is served by unicast: {cause}"));
+            self.log.note(&self.state, now, format!("worker {name} is served by unicast: {cause}"));
         }
         let identity = report.store_identity;
         if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
-            self.record.note(now, format!("worker {name} came back with another disk"));
+            self.log.note(&self.state, now, format!("worker {name} came back with another disk"));
         }
         // Nobody copies from any other worker, and anybody with a worker's key can make up names.
-        let owns_samples = || self.record.state.release.as_ref().is_some_and(|it| it.members.contains(name));
+        let owns_samples = || self.state.release.as_ref().is_some_and(|it| it.members.contains(name));
         if let Some(address) = report.address.take().filter(|_| slot.index.is_some() || owns_samples()) {
             self.directory.set(name, &clipped(address));
         }
-        if let Some(process) =
-            slot.incarnation.filter(|_| report.release_serial == self.record.state.serial())
-        {
+        if let Some(process) = slot.incarnation.filter(|_| report.release_serial == self.state.serial()) {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
         }
         slot.report = Some(report);
     }
 
-    pub(super) fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
+    fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
         let Some(node) = self.nodes.get_mut(&link) else { return };
-        node.heard_at = now;
         match (message, &mut node.kind) {
             (ToMaster::Sender(report), NodeKind::Sender(last)) => {
                 let problem = report.problem.map(clipped);
                 if let Some(problem) = problem.as_ref().filter(|_| report.is_blocked && !last.is_blocked) {
-                    self.record.note(now, format!("sender {}: {problem}", node.name));
+                    self.log.note(&self.state, now, format!("sender {}: {problem}", node.name));
                 } else if last.is_blocked && !report.is_blocked {
                     let line = format!("sender {} can read the corpus again", node.name);
-                    self.record.note_as(EventKind::Recovery, now, line);
+                    self.log.note_as(&self.state, EventKind::Recovery, now, line);
                 }
                 if let Some(delivery) = &mut self.delivery {
                     delivery
@@ -170,19 +193,24 @@ impl Master {
             (ToMaster::Tallies(tallies), NodeKind::Relay { .. })
             | (ToMaster::SenderTallies(tallies), NodeKind::Sender(_)) => {
                 // A new master may release before relays report, and be replaced before it saves again.
-                let was_missing = self.accounts.take_tallies(node.incarnation, tallies, &mut self.record);
+                let was_missing = self.accounts.take_tallies(
+                    node.incarnation,
+                    tallies,
+                    self.state.open_serial(),
+                    &mut self.log,
+                );
                 if was_missing {
-                    self.save(out);
+                    self.is_log_to_be_saved = true;
                 }
             }
-            (ToMaster::Leaving { term }, _) => self.observe_term(now, term),
+
             (ToMaster::CannotUseRate, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
             _ => {}
         }
     }
 
     /// Drops senders and relays that have fallen silent, and notes workers that have.
-    pub(super) fn watch_for_silence(&mut self, now: Time, out: &mut Outbox) {
+    pub fn watch_for_silence(&mut self, now: Time, out: &mut Outbox) {
         let gone = self.nodes.iter().filter(|(_, node)| now >= node.heard_at + NODE_GONE_AFTER);
         for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
             self.hang_up(now, link, out);
@@ -192,19 +220,19 @@ impl Master {
             slot.kept_for.take_if(|(_, until)| now >= *until);
             if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
                 slot.noted_silent = true;
-                self.record.note(now, format!("worker {name} fell silent"));
+                self.log.note(&self.state, now, format!("worker {name} fell silent"));
             }
         }
         self.admit_challengers(now, out);
     }
 
     /// Discounts the time for which this master stood still.
-    pub(super) fn discount_own_pause(&mut self, now: Time) {
+    pub fn discount_own_pause(&mut self, now: Time, pause: Duration) {
         for slot in self.workers.values_mut() {
-            slot.heard_at = (slot.heard_at + (now - self.decided_at)).min(now);
+            slot.heard_at = (slot.heard_at + pause).min(now);
             slot.expect_backlog(now);
             if let Some((_, until)) = &mut slot.kept_for {
-                *until += now - self.decided_at;
+                *until += pause;
             }
         }
         for node in self.nodes.values_mut() {
@@ -212,27 +240,28 @@ impl Master {
         }
     }
 
-    pub(super) fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+    pub fn answer_and_close(&mut self, now: Time, link: LinkId, answer: Order, out: &mut Outbox) { self.order(link, answer, out); self.hang_up(now, link, out); }
+
+pub fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         out.close(link);
         self.forget(now, link);
     }
 
     /// Drops all that was known by way of this link.
-    pub(super) fn forget(&mut self, now: Time, link: LinkId) {
-        self.deferred.retain(|(asker, _)| *asker != link);
-        self.unconfirmed.remove(&link);
+    pub fn forget(&mut self, now: Time, link: LinkId) {
         if let Some(Caller::Worker(name)) = self.callers.remove(&link) {
+            self.movements.push(Movement::WorkerLeft(link));
             match self.workers.get_mut(&name) {
                 Some(slot) if slot.index.is_some() => {
                     (slot.link, slot.report, slot.needs, slot.told, slot.noted_silent) = Default::default();
-                    slot.votes = Votes::default();
-                    self.record.note(now, format!("worker {name} disconnected"));
+
+                    self.log.note(&self.state, now, format!("worker {name} disconnected"));
                 }
                 _ => drop(self.workers.remove(&name)),
             }
         }
         if let Some(node) = self.nodes.remove(&link) {
-            self.record.note(now, format!("{} {} is gone", node.kind.role(), node.name));
+            self.log.note(&self.state, now, format!("{} {} is gone", node.kind.role(), node.name));
             self.relay_rates.leave(link);
             if let Some(delivery) = &mut self.delivery {
                 delivery.segments.take_back(link);

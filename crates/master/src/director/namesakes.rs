@@ -4,12 +4,17 @@
 use std::time::Duration;
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_wire::{control::Order, status::EventKind};
+use reshuffle_wire::{
+    control::{Order, WorkerInfo},
+    frame::Incarnation,
+    status::EventKind,
+};
 
 use super::{
-    Master,
-    callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot},
+    Director, Movement,
+    callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot, clipped},
 };
+use crate::council::MOST_MASTERS;
 
 /// Several times as long as a worker takes to try again.
 const CONTESTED_FOR: Duration = ms(3000);
@@ -18,25 +23,30 @@ const NAME_IS_KEPT_FOR: Duration = ms(10_000);
 pub const CONTESTED: &str =
     "a second process, whose disk has served this job, claims this name; stop the wrong one";
 
-impl Master {
+impl Director {
     /// Admits the worker, unless another process holds its name: then that one is asked to show that it lives.
     ///
     /// A holder that was once turned away has only stood in, so it makes way for one that has served the job. So
     /// does any holder for the folder that the name is [kept for](WorkerSlot::kept_for).
-    pub(super) fn admit_or_challenge(
+    pub fn admit_or_challenge(
         &mut self,
         now: Time,
         link: LinkId,
-        applicant: Applicant,
+        name: String,
+        incarnation: Incarnation,
+        info: WorkerInfo,
         out: &mut Outbox,
     ) {
+        let applicant = Applicant { name, incarnation, info, heard_at: now };
         let Some(slot) = self.workers.get(&applicant.name) else {
             return self.admit(now, link, applicant, out);
         };
         let is_holder = slot.incarnation == Some(applicant.incarnation)
-            && slot.folder_secret == Some(applicant.folder_secret);
-        let comes_back = slot.kept_for.is_some_and(|(secret, _)| secret == applicant.folder_secret)
-            || applicant.knows_the_job && !applicant.votes.was_turned_away && slot.votes.was_turned_away;
+            && slot.folder_secret == Some(applicant.info.folder_secret);
+        let comes_back = slot.kept_for.is_some_and(|(secret, _)| secret == applicant.info.folder_secret)
+            || applicant.info.holder.record.is_some()
+                && !applicant.info.was_turned_away
+                && slot.was_turned_away;
         if is_holder || comes_back || slot.link.is_none() {
             return self.admit(now, link, applicant, out);
         }
@@ -63,10 +73,21 @@ impl Master {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, folder_secret, disk, votes, heard_at, .. } = applicant;
+        let Applicant { name, incarnation, info, heard_at } = applicant;
+        let WorkerInfo { folder_secret, disk, was_turned_away, .. } = info;
+        // Members are missed only from now on at a master that no worker has been with, such as a standby.
+        if !self.has_workers() {
+            for slot in self.workers.values_mut().filter(|slot| slot.incarnation.is_none()) {
+                slot.heard_at = now;
+            }
+        }
+        if info.masters.len() > 1 {
+            self.log.masters = info.masters.iter().take(MOST_MASTERS).cloned().map(clipped).collect();
+            self.log.masters.sort_unstable();
+        }
         // All workers have one key, so a newcomer may be an impostor that is quicker than a restart.
-        if let Some(slot) = self.workers.get_mut(&name).filter(|_| self.sealer.id().is_some()) {
-            let until = slot.heard_at + NAME_IS_KEPT_FOR.min(self.evict_after);
+        if let Some(slot) = self.workers.get_mut(&name).filter(|_| self.has_credentials) {
+            let until = slot.heard_at + NAME_IS_KEPT_FOR.min(self.eviction.after);
             let last = slot.folder_secret.filter(|_| slot.link.is_none()).map(|secret| (secret, until));
             slot.kept_for = slot.kept_for.or(last).filter(|(secret, _)| *secret != folder_secret);
         }
@@ -75,12 +96,12 @@ impl Master {
         }
         let slot = self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
         if slot.incarnation.replace(incarnation).is_some_and(|old| old != incarnation) {
-            self.record.note_as(EventKind::Recovery, now, format!("worker {name} restarted"));
+            self.log.note_as(&self.state, EventKind::Recovery, now, format!("worker {name} restarted"));
         }
         (slot.link, slot.disk, slot.heard_at) = (Some(link), disk, heard_at);
         (slot.folder_secret, slot.contested_until) = (Some(folder_secret), Time::ZERO);
-        (slot.told, slot.votes) = (Told::nothing(now), votes);
-        slot.rights = self.electorate.rights(&name);
+        (slot.told, slot.was_turned_away, slot.course) =
+            (Told::nothing(now), was_turned_away, Some(info.course.clone()));
         slot.forgive_silence(now);
         let rivals = self
             .callers
@@ -89,8 +110,8 @@ impl Master {
         for rival in rivals.map(|(&rival, _)| rival).collect::<Vec<_>>() {
             self.challenge(&name, rival, out);
         }
-        self.callers.insert(link, Caller::Worker(name));
-        self.review_catch_ups();
+        self.callers.insert(link, Caller::Worker(name.clone()));
+        self.movements.push(Movement::WorkerCame { link, name, incarnation, info: Box::new(info) });
     }
 
     /// Refuses the second of two processes with one name.
@@ -101,16 +122,14 @@ impl Master {
     pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
         let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { return };
         let Some(slot) = self.workers.get_mut(name).filter(|_| applicant.name == name) else { return };
-        if !applicant.knows_the_job {
+        if applicant.info.holder.record.is_none() {
             let line = format!("a worker named {name} is already running; give this one another --name");
             return self.answer_and_close(now, link, Order::Refused(line), out);
         }
         if std::mem::replace(&mut slot.contested_until, now + CONTESTED_FOR) <= now {
-            self.record.note(now, format!("worker {name}: {CONTESTED}"));
+            self.log.note(&self.state, now, format!("worker {name}: {CONTESTED}"));
         }
         let line = format!("another process has the name {name} there; stop the wrong one");
-        // It may have lost its vote, and must not use that at a master that does not know.
-        self.order(link, Order::Standing(self.standing(now)), out);
         self.order(link, Order::NameIsTaken, out);
         self.answer_and_close(now, link, Order::WrongJob(line), out);
     }

@@ -7,7 +7,7 @@ use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::Stream;
 use reshuffle_wire::control::{Goal, GoalProgress, Order};
 
-use super::{Master, callers::WorkerSlot, delivery::Delivery};
+use super::{Director, callers::WorkerSlot, delivery::Delivery};
 
 /// Time for a receipt to arrive, and for a heartbeat to tell of it.
 const STUCK_AFTER: Duration = ms(700);
@@ -46,11 +46,11 @@ impl Directory {
     }
 }
 
-impl Master {
+impl Director {
     /// Sends workers the addresses that are new to them. Until an exchange needs those they go with the
     /// heartbeats, since a thousand workers that start one by one would otherwise take a million messages.
-    pub(super) fn announce_addresses(&mut self, now: Time, out: &mut Outbox) {
-        if now < self.heartbeat_at && self.goal().is_none_or(|goal| goal.stream != Stream::Exchange) {
+    pub(super) fn announce_addresses(&mut self, is_heartbeat_due: bool, out: &mut Outbox) {
+        if !is_heartbeat_due && self.goal().is_none_or(|goal| goal.stream != Stream::Exchange) {
             return;
         }
         let (next, mut orders) = (self.directory.next_number(), Vec::new());
@@ -78,7 +78,7 @@ impl Master {
     /// How many samples workers hold, if every one has its slice or else waits as `test` says.
     fn held_if_all_wait(&self, goal: Goal, test: impl Fn(GoalProgress) -> bool) -> Option<u64> {
         let waits = |slot: &WorkerSlot| {
-            (self.record.state.is_filling || self.asks_for_the_goal(slot))
+            (self.state.is_filling || self.asks_for_the_goal(slot))
                 && slot.progress(goal.id).is_some_and(&test)
         };
         let all_wait = self.members().all(|(_, slot)| slot.is_ready(goal.id) || waits(slot));
@@ -100,11 +100,11 @@ impl Master {
         let span = cramped_since.take_if(|(since, _)| now >= *since + TRICKLES_AFTER);
         let Some(((since, held_then), held)) = span.zip(held) else { return false };
 
-        let sizes = &self.record.state.spec.sizes;
+        let sizes = &self.spec().sizes;
         let bits =
             8.0 * held.saturating_sub(held_then) as f64 * sizes.bytes() as f64 / f64::from(sizes.samples());
         let workers = self.members().filter(|(_, slot)| !slot.is_ready(goal.id)).count();
-        let cap = self.record.link.peers.and_then(|peers| peers.bits_per_second);
+        let cap = self.log.link.peers.and_then(|peers| peers.bits_per_second);
         let least = cap.map_or(u64::MAX, |cap| cap / LEAST_PARTS_OF_THE_CAP).min(LEAST_BITS_PER_SECOND);
         bits < least as f64 * workers as f64 * (now - since).as_secs_f64()
     }

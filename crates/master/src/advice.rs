@@ -1,0 +1,191 @@
+//! How this master stands, as nodes and operators are told it, and what an operator can do when it is stuck.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use reshuffle_agreement::Word;
+use reshuffle_node::{Time, machine::ms, names::some_of};
+use reshuffle_plan::Membership;
+use reshuffle_wire::{ballot::Standing, status::Status};
+
+use crate::{Master, director::clipped};
+
+/// With all members there, it is no cause for alarm until then that they are no quorum.
+const SETTLES_WITHIN: Duration = ms(3000);
+/// A master that may soon hand etcd's lease on gives its advice before that.
+const ADVISE_UNDER_ETCD_WITHIN: Duration = ms(7000);
+
+impl Master {
+    pub(crate) fn has_quorum(&self, now: Time) -> bool {
+        !self.awaits_init() && self.council.has_quorum(self.director.are_the_absent_overdue(now))
+    }
+
+    pub(crate) fn standing(&self, now: Time) -> Standing {
+        let (record, is_stalled) = (self.council.current(), self.council.is_stalled(now));
+        let is_launch_pending = self.council.is_launch_pending();
+        Standing {
+            name: self.council.job_name().cloned(),
+            run: record.filter(|_| !is_launch_pending).map(|it| (it.payload.spec.id(), it.run)),
+            has_quorum: !is_stalled
+                && (self.has_quorum(now) || self.council.is_proposing() && !self.council.is_leading()),
+            is_stalled,
+            has_settled_workers: self.director.has_settled_members(now),
+            record: record.map(|record| record.number).unwrap_or_default(),
+            has_the_word: self.director.logbook().has_init,
+            is_listed_first: self.is_listed_first,
+            term: self.council.term(),
+            master: self.config.id,
+        }
+    }
+
+    pub(crate) fn status(&self, now: Time) -> Status {
+        let record = self.council.current();
+        let mut status = Status {
+            job: record.map_or(self.config.job.clone(), |record| record.payload.name.clone()),
+            run: record.map(|record| record.run),
+            spec: self.spec().cloned(),
+            term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
+            master_incarnation: Some(self.config.incarnation),
+            leads: self.council.is_leading()
+                && self.has_quorum(now)
+                && self.council.is_confirmed_since(if self.has_stood_still(now) {
+                    now
+                } else {
+                    self.woke_at
+                }),
+            ..self.director.status(now, self.waiting_for(now))
+        };
+        if self.is_idle_standby() {
+            status.stragglers.clear();
+        }
+        status
+    }
+
+    /// Everything that stands between now and the next release, most alarming first.
+    pub(crate) fn waiting_for(&self, now: Time) -> String {
+        self.awaited_by_launch(now).unwrap_or_else(|| {
+            let own = [
+                (
+                    self.awaits_init(),
+                    "a worker that has the job's record or, for a new job, `reshuffle init RUN`",
+                ),
+                (self.spec().is_none(), "the master to index the corpus"),
+                (self.council.is_stalled(now), "the master to save the job record"),
+            ];
+            let own = own.into_iter().filter(|(holds, _)| *holds).map(|(_, reason)| reason.to_owned());
+            own.chain(self.director.waiting_for(now, |link| self.council.awaits(link)))
+                .collect::<Vec<_>>()
+                .join("; ")
+        })
+    }
+
+    /// Whether this master has never led and no worker has come to it, which is no cause for alarm.
+    fn is_idle_standby(&self) -> bool {
+        self.council.led_in().is_none()
+            && self.director.logbook().epochs.is_empty()
+            && !self.director.has_workers()
+    }
+
+    /// Why the job cannot go on until somebody acts, and what they can do.
+    pub(crate) fn obstacle(&self, now: Time) -> Option<String> {
+        if let Some(line) = self.council.doubt() {
+            return Some(line.clone());
+        }
+        if self.council.is_launch_pending() || self.is_idle_standby() {
+            return None;
+        }
+        if self.council.has_quorum(true) && !self.awaits_init() {
+            return self.members_to_evict(now).err();
+        }
+        if self.council.led_in().is_some() && !self.council.is_leading() {
+            let (term, advice) = (self.council.term(), self.advice_without_quorum(now));
+            return Some(format!(
+                "superseded by a master of term {term}; if that is gone for good: {advice}"
+            ));
+        }
+        let most = if self.council.has_etcd() { ADVISE_UNDER_ETCD_WITHIN } else { Duration::MAX };
+        let is_stuck = self.director.has_missed_a_member_for(now, self.config.evict_after.min(most))
+            || self.director.has_had_all_members_for(now, SETTLES_WITHIN);
+        (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))
+    }
+
+    /// Why nothing is decided, and the command that would let the job go on.
+    pub(crate) fn advice_without_quorum(&self, now: Time) -> String {
+        if let Some(line) = self.council.doubt() {
+            return line.clone();
+        }
+        if let Some(job) = self.config.job.as_ref().filter(|_| self.awaits_init()) {
+            return match self.council.latest() {
+                Some(_) => format!("the job has no name yet; to make it {job}, run `reshuffle init RUN`"),
+                None => format!(
+                    "nobody here has a record of the job {job}; start the machines that have; or, if it is new, found \
+                     it by `reshuffle init RUN`"
+                ),
+            };
+        }
+        let members = self.director.roster().members.names();
+        let (heard, missing): (BTreeSet<_>, _) =
+            members.iter().cloned().partition(|name| self.director.hears(now, name));
+        let cause = if self.council.latest().is_none() {
+            "and has yet to begin the job"
+        } else if heard.len() * 2 > members.len() {
+            "but too few of those can vouch for what happened before they started"
+        } else {
+            "which is no majority"
+        };
+        let count = format!("this master hears {} of {} workers, {cause}", heard.len(), members.len());
+        let Ok(rest) = Membership::new(&heard) else {
+            return format!("{count}; start the workers, or mend the network");
+        };
+        let remedy = match self.need_for_force(&rest, heard) {
+            Some(doubt) if missing.is_empty() && self.council.may_be_left_over() => format!(
+                "{doubt}; for a new job, empty those folders; or go on from them by `reshuffle members RUN keep --force`"
+            ),
+            Some(doubt) if missing.is_empty() => format!(
+                "{doubt}; bring back what is lost, or mend the network; or, once it is stopped for good, go on from \
+                 this master's record by `reshuffle members RUN keep --force`"
+            ),
+            Some(doubt) => format!(
+                "{doubt}; bring back {}; or, once they are stopped, go on without them by {}",
+                some_of(missing.iter()),
+                removal_command(missing.iter(), " --force")
+            ),
+            None if missing.is_empty() => "an election is under way".into(),
+            None => format!(
+                "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",
+                some_of(missing.iter()),
+                removal_command(missing.iter(), "")
+            ),
+        };
+        format!("{count}; {remedy}")
+    }
+
+    /// Why these workers can go on, with these as the members, only by force, if that is so.
+    pub(crate) fn need_for_force(&self, members: &Membership, names: BTreeSet<String>) -> Option<String> {
+        if self.council.latest().is_none() {
+            return (!self.may_found() && !self.awaits_init())
+                .then(|| "the workers list another master first".into());
+        }
+        let passes = |is_forced| {
+            self.council
+                .quorum_for(members, false, Some(&Word::Keep { names: names.clone(), is_forced }))
+                .is_some()
+        };
+        (passes(true) && !passes(false)).then(|| match self.council.missing_master() {
+            _ if self.council.may_be_left_over() => format!(
+                "this master's record is a copy from {}, and may be left from another run of this job",
+                some_of(self.council.workers_with_the_run())
+            ),
+            Some((address, true)) => format!("the master at {} has a quorum", clipped(address.clone())),
+            Some((address, false)) => format!("the master at {} does not answer", clipped(address.clone())),
+            None => "most workers have lost their folders, and so has a master or etcd".into(),
+        })
+    }
+}
+
+/// Commands that print it put what they were given in the place of `RUN`.
+pub fn removal_command<'a>(names: impl Iterator<Item = &'a String>, flag: &str) -> String {
+    format!(
+        "`reshuffle members RUN{flag} remove {}`",
+        names.map(String::as_str).collect::<Vec<_>>().join(" ")
+    )
+}

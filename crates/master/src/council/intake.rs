@@ -1,0 +1,344 @@
+//! Which holders belong to the job, and what they know that this master does not.
+//!
+//! A holder counts only once it is *examined*: the master has a record at least as late as the holder's, and numbers its
+//! ballots above the holder's promise. A master whose own ledger has a record keeps to that run. A blank one follows the
+//! run that most workers bring.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_agreement::Attendance;
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
+use reshuffle_wire::{
+    ballot::{LedgerReport, ToHolder},
+    control::{BallotNumber, Generation, RunId, Term},
+    patch::Patch,
+    record::{JobName, JobRecord, RecordLabel},
+};
+
+use super::{
+    Council, News,
+    peers::PeerKind,
+    remote::{GONE_AFTER, Remote},
+};
+use crate::Expected;
+
+/// No honest count gets this far, and believing one would leave no room to count on.
+const MAX_COUNT: u64 = u64::MAX / 2;
+/// How far a worker's bare word can raise the term or the generation at one go.
+const MAX_STEP: u64 = 1 << 16;
+/// A worker that is turned away calls again sooner than this, even if other addresses are silent.
+const CALLS_AGAIN_WITHIN: Duration = ms(10_000);
+const FETCH_FROM_ANOTHER_AFTER: Duration = ms(500);
+
+#[derive(Default)]
+pub struct Intake {
+    /// The workers that were turned away for holding another run, and when last.
+    of_other_runs: BTreeMap<String, (RunId, Time)>,
+    /// More workers bring it than the run of the latest record.
+    favoured_run: Option<RunId>,
+    /// The latest record came from a worker, and has no seal of these credentials.
+    is_hearsay: bool,
+    /// An operator has said to believe such records.
+    takes_hearsay: bool,
+    /// Such a record is on offer, and nothing is decided meanwhile.
+    doubt: Option<Doubt>,
+}
+
+struct Doubt {
+    worker: String,
+    line: String,
+    offered_at: Time,
+}
+
+impl Council {
+    /// Why a node that names this job, and holds this record, can take no part here.
+    pub fn objection_to_name(&self, job: Option<&JobName>, label: Option<&RecordLabel>) -> Option<String> {
+        match (job?, label.and_then(|label| label.name.as_ref())) {
+            (job, Some(held)) if job != held => Some(format!(
+                "this node's folder belongs to another job (it has --job {held}); give it that name, or an empty --dir"
+            )),
+            (job, None) if self.job_name() != Some(job) => Some(match self.job_name() {
+                Some(ours) => format!("it runs another job, {ours}, and not {job}; check --master and --job"),
+                None => format!("it knows of no job {job}; give it that --job too"),
+            }),
+            _ => None,
+        }
+    }
+
+    /// Why a worker with this record can take no part here.
+    pub fn objection_to_record(&mut self, now: Time, name: &str, label: &RecordLabel) -> Option<String> {
+        let of_another_job = |how| {
+            format!(
+                "the folder of worker {name} belongs to another job ({how}); start that job's master, or give the \
+                 worker an empty --dir"
+            )
+        };
+        if let Some(how) = self.config.contradiction(label) {
+            return Some(of_another_job(how));
+        }
+        if self.admits_run(label) || self.is_outvoted(now, name, label.run) {
+            return None;
+        }
+        let ours = self.latest()?;
+        Some(Expected::exactly(&ours.payload.spec).contradiction(&label.job).map(of_another_job).unwrap_or_else(|| {
+            format!(
+                "the folder of worker {name} belongs to another run of this job than the master's, which is {}; give \
+                 whichever is left over an empty --dir",
+                summary(ours)
+            )
+        }))
+    }
+
+    /// A launch settles which run goes on, and the samples of any earlier one serve it just as well.
+    fn admits_run(&self, theirs: &RecordLabel) -> bool {
+        let Some(ours) = self.records.latest_label() else { return true };
+        let is_settled = self.ledger.record().is_some() || self.config.launch.is_some();
+        ours.run == theirs.run
+            || self.is_launch_pending()
+            || is_settled && theirs.job.id == ours.job.id && theirs.number.launch < ours.number.launch
+    }
+
+    /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
+    fn is_outvoted(&mut self, now: Time, name: &str, run: RunId) -> bool {
+        let Some(ours) = self.latest().map(|it| it.run).filter(|_| self.ledger.record().is_none()) else {
+            return false;
+        };
+        let others = &mut self.intake.of_other_runs;
+        others.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
+        others.insert(name.into(), (run, now));
+        let with_ours = self.remotes.values().filter(|it| !it.is_ledger() && it.has_record_of(ours)).count();
+        let is_outvoted = others.values().filter(|(other, _)| *other == run).count() > with_ours;
+        if is_outvoted {
+            self.intake.favoured_run = Some(run);
+        }
+        is_outvoted
+    }
+
+    /// Takes in a term that a sender, a relay or a ledger names.
+    pub fn hear_term(&mut self, term: Term) {
+        if term.0 < MAX_COUNT {
+            self.numbering.hear_term(term);
+        }
+    }
+
+    /// Takes in a worker's word on a term, and returns whether all of it. A term that is out of all proportion is
+    /// approached one hello at a time, unless a guest tells it to a leader.
+    pub fn hear_claimed_term(&mut self, worker: Option<&str>, term: Term) -> bool {
+        let limit = Term(self.term().0.saturating_add(MAX_STEP));
+        let is_member =
+            worker.zip(self.latest()).is_some_and(|(name, it)| it.payload.roster.members.contains(name));
+        if term <= limit || is_member || !self.is_leading() {
+            self.hear_term(term.min(limit));
+        }
+        term <= self.term()
+    }
+
+    pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport) {
+        let LedgerReport { master, holder, is_foreign, has_warm_quorum } = report;
+        let is_ours =
+            |label: &RecordLabel| self.config.contradiction(label).is_none() && self.admits_run(label);
+        let kind = if master == self.config.id || self.peers.is_alias(link, master) {
+            PeerKind::Alias
+        } else if is_foreign || !holder.record.as_ref().is_none_or(is_ours) {
+            PeerKind::Foreign
+        } else if has_warm_quorum {
+            PeerKind::Leader
+        } else {
+            PeerKind::Ledger
+        };
+        self.peers.note_answer(now, link, master, kind);
+        if matches!(kind, PeerKind::Alias | PeerKind::Foreign) {
+            return self.remove_remote(link);
+        }
+        self.numbering.hear(holder.promised);
+        let is_ahead = holder.record.as_ref().is_some_and(|label| self.is_ahead(label));
+        let remote = self.remotes.entry(link).or_insert_with(|| Remote::ledger(now, holder.clone()));
+        // The report may be older than a proposal that is on its way there.
+        if holder.record.as_ref().map(RecordLabel::rank)
+            > remote.summary.record.as_ref().map(RecordLabel::rank)
+        {
+            remote.summary = holder;
+        }
+        remote.is_examined &= !is_ahead;
+    }
+
+    fn is_ahead(&self, theirs: &RecordLabel) -> bool {
+        self.records.latest_label().is_none_or(|ours| {
+            if ours.run == theirs.run || self.is_launch_pending() {
+                theirs.rank() > ours.rank()
+            } else {
+                self.intake.favoured_run == Some(theirs.run) && self.ledger.record().is_none()
+            }
+        })
+    }
+
+    pub(super) fn examine_holders(&mut self, now: Time, out: &mut Outbox) {
+        self.intake.doubt.take_if(|doubt| now >= doubt.offered_at + CALLS_AGAIN_WITHIN);
+        let unexamined = self.remotes.iter().filter(|(_, remote)| !remote.is_examined);
+        let (mut best, mut is_fetching) = (None, false);
+        for link in unexamined.map(|(&link, _)| link).collect::<Vec<_>>() {
+            let remote = &self.remotes[&link];
+            let (name, label) = (remote.name().cloned(), remote.summary.record.clone());
+            let (fetching_since, may_be_sealed) =
+                (remote.fetching_since, self.intake.is_hearsay && !remote.was_fetched);
+            if let Some(line) =
+                name.zip(label.as_ref()).and_then(|(name, it)| self.objection_to_record(now, &name, it))
+            {
+                self.dismiss(link, Some(line), out);
+            } else if let Some(since) = fetching_since {
+                is_fetching |= now < since + FETCH_FROM_ANOTHER_AFTER;
+                if now >= since + GONE_AFTER {
+                    self.dismiss(link, None, out);
+                }
+            } else if let Some(label) = label
+                .filter(|it| self.is_ahead(it) || may_be_sealed && Some(it) != self.records.latest_label())
+            {
+                best = best.max(Some((label.rank(), link)));
+            } else {
+                self.take_promise(link, out);
+            }
+        }
+        if let Some((_, link)) = best.filter(|_| !is_fetching) {
+            self.remotes.entry(link).and_modify(|remote| remote.fetching_since = Some(now));
+            self.send(link, ToHolder::Fetch, out);
+        }
+    }
+
+    /// The last step in examining a holder.
+    fn take_promise(&mut self, link: LinkId, out: &mut Outbox) {
+        let (remote, highest) = (&self.remotes[&link], self.numbering.highest());
+        let promised = remote.summary.promised;
+        if let Some(name) = remote.name().cloned() {
+            if promised.launch > highest.launch.max(self.config.launch.unwrap_or_default()) {
+                let line = format!(
+                    "worker {name} has joined a later launch; launch again, or give it an empty --dir"
+                );
+                return self.dismiss(link, Some(line), out);
+            }
+            let generation =
+                promised.generation.min(Generation(highest.generation.0.saturating_add(MAX_STEP)));
+            if self.hear_claimed_term(Some(&name), promised.term) {
+                self.numbering.hear(BallotNumber { generation, ..promised });
+            }
+            if promised > self.numbering.highest() {
+                return self.dismiss(link, None, out);
+            }
+            self.intake.doubt.take_if(|doubt| doubt.worker == name);
+        }
+        self.remotes.entry(link).and_modify(|remote| remote.is_examined = true);
+    }
+
+    /// Takes the answer to a `Fetch`.
+    pub(super) fn take_record(&mut self, now: Time, link: LinkId, patch: &Patch, out: &mut Outbox) {
+        let Some(remote) = self.remotes.get_mut(&link).filter(|it| it.fetching_since.is_some()) else {
+            return;
+        };
+        (remote.fetching_since, remote.was_fetched) = (None, true);
+        let (claimed, worker) = (remote.summary.record.clone(), remote.name().cloned());
+        let record = patch.apply(None).filter(is_plausible);
+        let Some((record, label)) =
+            record.zip(claimed).filter(|(record, label)| RecordLabel::of(record) == *label)
+        else {
+            return self.dismiss(link, None, out);
+        };
+        let is_sealed = self.config.sealer.accepts(&record);
+        if !(self.is_ahead(&label) || is_sealed && self.intake.is_hearsay) {
+            return;
+        }
+        match worker
+            .as_ref()
+            .filter(|_| !is_sealed)
+            .and_then(|name| self.objection_to_hearsay(now, name, &record))
+        {
+            Some(line) => self.dismiss(link, Some(line), out),
+            None => self.adopt(record, worker.is_some()),
+        }
+    }
+
+    /// Disks from an earlier version, or from before the credentials were replaced, have no seal that holds. They are
+    /// believed at the word of an operator or a launch, unless a sealed record is known.
+    fn objection_to_hearsay(&mut self, now: Time, name: &str, record: &JobRecord) -> Option<String> {
+        if self.latest().is_some_and(|latest| self.config.sealer.accepts(latest)) {
+            return Some(format!(
+                "worker {name} remembers a release that no master with these credentials has made; if these were put \
+                 back from a backup, give all nodes the later ones, or new ones; otherwise give the worker an empty --dir"
+            ));
+        }
+        if self.intake.takes_hearsay || self.is_launch_pending() {
+            return None;
+        }
+        let line = format!(
+            "the folder of worker {name}, {}, has no seal of these credentials, so it is from an earlier version, from \
+             before they were replaced, or made up; give the worker an empty --dir, or go on from that folder by \
+             `reshuffle members RUN keep --force`",
+            summary(record)
+        );
+        self.intake.doubt = Some(Doubt { worker: name.into(), line: line.clone(), offered_at: now });
+        Some(line)
+    }
+
+    /// At an operator's word.
+    pub fn believe_unsealed_records(&mut self) {
+        self.intake.takes_hearsay |= self.intake.doubt.is_some();
+    }
+
+    /// What to tell an operator while an unsealed record holds everything up.
+    pub fn doubt(&self) -> Option<&String> {
+        self.intake.doubt.as_ref().map(|doubt| &doubt.line)
+    }
+
+    /// Makes a record of another master's the latest.
+    pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
+        let is_hearsay = is_from_a_worker && !self.config.sealer.accepts(&record);
+        let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
+        self.intake = Intake { is_hearsay, takes_hearsay: self.intake.takes_hearsay, ..Intake::default() };
+        self.numbering.hear(record.number);
+        self.records.add(record);
+        self.start_from_latest(follows, is_from_a_worker);
+    }
+
+    /// Forgets a record that this master has only been shown, once no holder that is connected has that run.
+    pub fn forget_unheld_record(&mut self) {
+        let is_held =
+            |run| self.ledger.record().is_some() || self.remotes.values().any(|it| it.has_record_of(run));
+        if self.latest().is_some_and(|record| !is_held(record.run)) {
+            (self.records, self.intake) = Default::default();
+            self.start_from_latest(false, false);
+        }
+    }
+
+    fn start_from_latest(&mut self, follows_the_last: bool, is_from_a_worker: bool) {
+        if !follows_the_last {
+            self.attendance = Attendance::default();
+            self.remotes.values_mut().for_each(|it| (it.is_examined, it.is_present) = (false, false));
+            // Their next reports show whether they are of this run.
+            self.remotes.retain(|_, remote| !remote.is_ledger());
+        }
+        self.round = None;
+        self.recount();
+        self.news.push(News::Record { is_from_a_worker });
+    }
+
+    fn dismiss(&mut self, link: LinkId, line: Option<String>, out: &mut Outbox) {
+        if self.peers.has(link) {
+            out.close(link);
+        } else {
+            self.news.push(News::Dismissed(link, line));
+        }
+        self.closed(link);
+    }
+}
+
+fn summary(record: &JobRecord) -> String {
+    let members = some_of(record.payload.roster.members.names().iter());
+    match &record.payload.release {
+        Some(release) => format!("at epoch {} with {members}", release.epoch),
+        None => format!("before its first epoch with {members}"),
+    }
+}
+
+fn is_plausible(record: &JobRecord) -> bool {
+    let BallotNumber { launch, generation, term, .. } = record.number;
+    let counts = [launch.0, generation.0, term.0, record.payload.roster.version];
+    !record.voters.is_empty() && counts.iter().all(|&count| count < MAX_COUNT)
+}

@@ -1,0 +1,259 @@
+//! The master's part in agreeing on the job record. It gives [`reshuffle_agreement`] its links, its saves and its clock.
+//!
+//! | module | its part |
+//! |---|---|
+//! | `remote`, `peers`, `ledger` | the holders: workers, other masters' ledgers, and this master's own |
+//! | `records`, `seals` | the records that it knows, and whether a master made them |
+//! | `intake` | which holders belong to the job, and what they know that this master does not |
+//! | `outlook` | whether those that are there would be a quorum, and what may be served without one |
+//! | `voting` | the ballot under way, and this master's answers to those of others |
+
+mod intake;
+mod ledger;
+mod outlook;
+mod peers;
+mod records;
+mod remote;
+mod seals;
+mod voting;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use reshuffle_agreement::{Attendance, Attendee, Numbering, Party};
+use reshuffle_node::{LinkId, Outbox, Time};
+use reshuffle_wire::{
+    ballot::ToHolder,
+    control::{FromMaster, Order, Term, ToMaster, WorkerInfo},
+    frame::Incarnation,
+    record::{Decisions, JobHolder, JobName, JobRecord},
+};
+
+use self::{
+    intake::Intake, ledger::OwnLedger, peers::Peers, records::Records, remote::Remote, voting::Round,
+};
+pub use self::{ledger::Ledger, remote::MOST_MASTERS, seals::Sealer, voting::Motion};
+use crate::{Logbook, MasterConfig, director::SILENT_AFTER};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum HolderId {
+    Own,
+    Link(LinkId),
+}
+
+/// What the rest of the master must act on.
+pub enum News {
+    /// The current record has changed, and not by this master's commit.
+    Record { is_from_a_worker: bool },
+    /// This worker is to be hung up on, with this line if there is one.
+    Dismissed(LinkId, Option<String>),
+}
+
+pub struct Council {
+    config: MasterConfig,
+    ledger: OwnLedger,
+    remotes: BTreeMap<LinkId, Remote>,
+    peers: Peers,
+    records: Records,
+    intake: Intake,
+    numbering: Numbering,
+    /// The workers that are present, against the latest record.
+    attendance: Attendance,
+    round: Option<Round>,
+    /// The term of this master's last commit, and when that was proposed.
+    last_commit: Option<(Term, Time)>,
+    news: Vec<News>,
+    /// Sent to workers, and not yet counted.
+    control_bytes: u64,
+}
+
+impl Council {
+    pub fn new(config: MasterConfig, holder: JobHolder, ledger: Box<dyn Ledger>) -> Self {
+        let (mut numbering, found) = (Numbering::new(config.id, config.launch), holder.record().cloned());
+        numbering.hear(holder.promised());
+        let (remotes, peers, records, intake, attendance, round, last_commit, news, control_bytes) =
+            Default::default();
+        let ledger = OwnLedger::new(ledger, holder);
+        let mut council = Self {
+            config,
+            ledger,
+            remotes,
+            peers,
+            records,
+            intake,
+            numbering,
+            attendance,
+            round,
+            last_commit,
+            news,
+            control_bytes,
+        };
+        if let Some(record) = found {
+            council.adopt(record, false);
+        }
+        council
+    }
+
+    /// The record that nodes and operators are shown. It is never a proposal of this master's.
+    pub fn current(&self) -> Option<&JobRecord> {
+        self.records.current()
+    }
+
+    pub fn latest(&self) -> Option<&JobRecord> {
+        self.records.latest()
+    }
+
+    pub fn decisions_to_build_on(&self) -> Option<Decisions> {
+        self.records.decisions_to_build_on()
+    }
+
+    pub fn job_name(&self) -> Option<&JobName> {
+        self.config.job.as_ref().or_else(|| self.latest()?.payload.name.as_ref())
+    }
+
+    /// The term in which nodes are given orders.
+    pub fn term(&self) -> Term {
+        self.numbering.highest_term()
+    }
+
+    /// The term in which this master has last led, if it has.
+    pub fn led_in(&self) -> Option<Term> {
+        self.last_commit.map(|(term, _)| term)
+    }
+
+    /// Whether it has committed the current record, and heard of no other master's ballot since.
+    pub fn is_leading(&self) -> bool {
+        self.numbering.is_on_top() && self.led_in() == Some(self.term())
+    }
+
+    /// Whether it was started for a launch that has yet to be proposed.
+    pub fn is_launch_pending(&self) -> bool {
+        self.config.launch > self.latest().map(|record| record.payload.roster.launch.id)
+    }
+
+    pub fn has_etcd(&self) -> bool {
+        self.ledger.is_etcd()
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.ledger.is_stalled(now)
+    }
+
+    pub fn has_saved_all(&self) -> bool {
+        self.ledger.has_saved_all()
+    }
+
+    pub fn begin_save_if_due(&mut self, now: Time, logbook: &Logbook, has_logbook_changed: bool) {
+        if has_logbook_changed {
+            self.ledger.save_soon();
+        }
+        self.ledger.begin_save_if_due(now, logbook);
+    }
+
+    pub fn take_news(&mut self) -> Vec<News> {
+        mem::take(&mut self.news)
+    }
+
+    pub fn take_control_bytes(&mut self) -> u64 {
+        mem::take(&mut self.control_bytes)
+    }
+
+    /// Other machines have taken the place of the masters at these addresses.
+    pub fn excuse_ledgers(&mut self, addresses: Vec<String>) {
+        self.peers.set_replaced(addresses);
+    }
+
+    pub fn is_peer(&self, link: LinkId) -> bool {
+        self.peers.has(link)
+    }
+
+    /// The worker has been given its name. No other link has that.
+    pub fn add_worker(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        name: String,
+        process: Incarnation,
+        info: WorkerInfo,
+    ) {
+        let mut remote = Remote::worker(now, name, process, info);
+        remote.find_place(self.latest());
+        self.remotes.insert(link, remote);
+    }
+
+    pub fn note_heard(&mut self, now: Time, link: LinkId) {
+        if let Some(remote) = self.remotes.get_mut(&link) {
+            remote.heard_at = now;
+        }
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        self.peers.closed(link);
+        self.remove_remote(link);
+    }
+
+    fn remove_remote(&mut self, link: LinkId) {
+        if let Some(name) = self.remotes.remove(&link).as_ref().and_then(Remote::name) {
+            self.attendance.leave(name);
+        }
+        self.go_on_without(link);
+    }
+
+    /// Takes in what holders know, and works out who is present.
+    pub fn review(&mut self, now: Time, out: &mut Outbox) {
+        self.examine_holders(now, out);
+        let run = self.latest().map(|record| record.run);
+        for remote in self.remotes.values_mut() {
+            let is_present = remote.is_examined && now < remote.heard_at + SILENT_AFTER;
+            match (&remote.party, mem::replace(&mut remote.is_present, is_present), is_present) {
+                (Party::Worker { name, seat }, false, true) => {
+                    let has_record = run.is_some_and(|run| remote.has_record_of(run));
+                    self.attendance.arrive(name, Attendee { seat: *seat, has_record });
+                }
+                (Party::Worker { name, .. }, true, false) => self.attendance.leave(name),
+                _ => {}
+            }
+        }
+        if !self.has_etcd() {
+            self.poll_peers(now, out);
+        }
+        self.end_round_if_hopeless(now);
+    }
+
+    fn poll_peers(&mut self, now: Time, out: &mut Outbox) {
+        let counts = |remote: &&Remote| match self.records.latest().filter(|_| !self.is_launch_pending()) {
+            Some(_) => remote.takes_part(),
+            None => remote.name().is_some_and(|name| self.config.members.contains(name)),
+        };
+        let mut listed = BTreeSet::new();
+        listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
+        let (job, label) = (self.job_name().cloned(), self.records.latest_label());
+        let question = || ToMaster::AskLedger { job: job.clone(), record: label.cloned().map(Box::new) };
+        for link in self.peers.poll(now, listed, question, out) {
+            self.remove_remote(link);
+        }
+    }
+
+    /// The latest record has changed.
+    fn recount(&mut self) {
+        self.attendance.set_base(self.records.latest());
+        for remote in self.remotes.values_mut() {
+            remote.find_place(self.records.latest());
+        }
+    }
+
+    fn answer_peer(&self, link: LinkId, order: Order, out: &mut Outbox) {
+        out.send(link, &FromMaster { term: self.term(), order });
+    }
+
+    fn send(&mut self, link: LinkId, request: ToHolder, out: &mut Outbox) {
+        if self.peers.has(link) {
+            out.send(link, &ToMaster::Ballot(request));
+        } else {
+            self.control_bytes +=
+                out.send(link, &FromMaster { term: self.term(), order: Order::Ballot(request) });
+        }
+    }
+}

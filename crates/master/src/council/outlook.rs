@@ -1,0 +1,142 @@
+//! Whether the holders that are present would be a quorum, and what may be served without one.
+
+use std::sync::Arc;
+
+use reshuffle_agreement::{Grounds, Quorum, Word};
+use reshuffle_node::{LinkId, Time};
+use reshuffle_plan::Membership;
+use reshuffle_wire::patch::Patch;
+
+use super::{Council, peers::PeerKind, remote::Remote};
+
+impl Council {
+    /// The address of a listed master whose ledger is not to be had, and whether that is because it leads.
+    pub fn missing_master(&self) -> Option<(&String, bool)> {
+        self.peers.answers().find_map(|(address, answer)| match answer {
+            Some((_, PeerKind::Alias | PeerKind::Foreign)) => None,
+            Some((link, PeerKind::Ledger)) if self.remotes.get(&link).is_some_and(|it| it.is_present) => None,
+            _ => Some((address, answer.is_some_and(|(_, kind)| kind == PeerKind::Leader))),
+        })
+    }
+
+    /// For each ledger that answers, whether it has a record of this run.
+    fn ledgers_with_record(&self) -> impl Iterator<Item = bool> {
+        let run = self.latest().map(|record| record.run).unwrap_or_default();
+        let peers = self
+            .peers
+            .answers()
+            .filter_map(|(_, answer)| answer)
+            .filter(|(_, kind)| *kind != PeerKind::Alias);
+        let peers =
+            peers.map(move |(link, _)| self.remotes.get(&link).is_some_and(|it| it.has_record_of(run)));
+        peers.chain([self.ledger.record().is_some_and(|record| record.run == run)])
+    }
+
+    fn grounds<'a>(&self, is_late: bool, word: Option<&'a Word>) -> Grounds<'a> {
+        Grounds {
+            has_every_ledger: self.missing_master().is_none(),
+            has_blank_ledger: self.peers.has_foreign() || !self.ledgers_with_record().all(|it| it),
+            is_late: is_late && self.has_etcd(),
+            word,
+        }
+    }
+
+    pub fn has_warm_quorum(&self) -> bool {
+        self.attendance.quorum(Grounds::default()).is_some()
+    }
+
+    /// Whether a ballot would pass with no operator. `is_late` says that the absent are overdue for eviction.
+    pub fn has_quorum(&self, is_late: bool) -> bool {
+        self.attendance.quorum(self.grounds(is_late, None)).is_some()
+            && !self.is_launch_pending()
+            && !self.is_in_doubt()
+            && !self.may_be_left_over()
+    }
+
+    /// How a ballot that leaves these members would pass, if it would.
+    pub fn quorum_for(&self, members: &Membership, is_late: bool, word: Option<&Word>) -> Option<Quorum> {
+        let quorum = match word {
+            _ if self.is_in_doubt() => return None,
+            Some(Word::Begin { names }) => {
+                return (!names.is_empty() && names.iter().all(|name| self.attendance.has(name)))
+                    .then_some(Quorum::ByWord);
+            }
+            _ => self.attendance.succession(members.names(), self.grounds(is_late, word))?.1,
+        };
+        (matches!(word, Some(Word::Keep { is_forced: true, .. })) || !self.may_be_left_over())
+            .then_some(quorum)
+    }
+
+    /// Whether a later launch has begun, or a holder that matters may know of a later record.
+    fn is_in_doubt(&self) -> bool {
+        let matters = |remote: &Remote| remote.takes_part() || self.latest().is_none();
+        self.config.launch.is_some_and(|own| own < self.numbering.highest().launch)
+            || self.doubt().is_some()
+            || !self.is_leading()
+                && self.remotes.values().any(|remote| !remote.is_examined && matters(remote))
+    }
+
+    /// Whether the record is known only from a few workers' folders. With no name to tell them by, those may be left
+    /// from an earlier job.
+    pub fn may_be_left_over(&self) -> bool {
+        self.latest().is_some_and(|record| record.payload.name.is_none())
+            && self.config.launch.is_none()
+            && !self.ledgers_with_record().any(|it| it)
+            && !self.has_warm_quorum()
+            && 2 * self.workers_with_the_run().count() < self.config.members.names().len()
+    }
+
+    pub fn workers_with_the_run(&self) -> impl Iterator<Item = &String> {
+        let run = self.latest().map(|record| record.run).unwrap_or_default();
+        let brings_it = move |it: &&Remote| it.has_record_of(run) || it.place.has_listed_folder;
+        self.remotes.values().filter(brings_it).filter_map(Remote::name)
+    }
+
+    /// Whether every listed master that runs has said what it holds.
+    pub fn has_heard_the_other_masters(&self, now: Time) -> bool {
+        self.peers.have_had_their_chance(now)
+    }
+
+    /// Whether the current record is surely the job's last, so that nodes may work by it.
+    pub fn may_direct(&self) -> bool {
+        let is_ours = self.current().is_some_and(|record| {
+            record.is_committed
+                && record.payload.name.as_ref() == self.job_name()
+                && self.config.launch.is_none_or(|own| own == record.payload.roster.launch.id)
+        });
+        let is_vouched_for = || {
+            self.attendance.has_most_folders()
+                && self.missing_master().is_none()
+                && !self.is_in_doubt()
+                && !self.may_be_left_over()
+        };
+        is_ours && (self.is_leading() || is_vouched_for())
+    }
+
+    /// Whether a quorum or every ledger has answered since then. Heartbeats would not do, since those that a master
+    /// reads after a pause may be old.
+    pub fn is_confirmed_since(&self, time: Time) -> bool {
+        self.last_commit.map(|(_, proposed_at)| proposed_at).max(self.peers.all_answered_since())
+            >= Some(time)
+    }
+
+    /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.
+    pub fn may_tell(&self, link: LinkId) -> bool {
+        self.remotes
+            .get(&link)
+            .is_some_and(|it| it.is_examined && (self.lists(link) || self.is_confirmed_since(it.came_at)))
+    }
+
+    /// Whether the current record lists the process on this link.
+    fn lists(&self, link: LinkId) -> bool {
+        self.remotes
+            .get(&link)
+            .zip(self.current())
+            .is_some_and(|(remote, record)| remote.is_listed_in(record))
+    }
+
+    /// The current record, for the worker on this link.
+    pub fn patch_for(&mut self, link: LinkId) -> Option<Arc<Patch>> {
+        self.records.patch_to_current(&mut self.remotes.get_mut(&link)?.summary.record)
+    }
+}

@@ -1,0 +1,150 @@
+//! The links to the other masters that workers list. Each is asked again and again how its ledger stands.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_wire::control::{MasterId, ToMaster};
+
+const ASK_EVERY: Duration = ms(250);
+const GIVE_UP_AFTER: Duration = ms(4000);
+/// An answer says how a master stands for so long. A master that has given none by then counts as not running.
+const ANSWER_HOLDS_FOR: Duration = ms(2500);
+
+/// What a listed address has turned out to be.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PeerKind {
+    /// Its ledger takes part in our ballots.
+    Ledger,
+    /// It has a warm quorum, and so promises nothing.
+    Leader,
+    /// It belongs to another job or run.
+    Foreign,
+    /// Another address of this master, or of a peer.
+    Alias,
+}
+
+struct Answer {
+    kind: PeerKind,
+    master: MasterId,
+    asked_at: Time,
+    heard_at: Time,
+}
+
+struct Peer {
+    link: Option<LinkId>,
+    /// When the question that is unanswered was sent.
+    asked_at: Option<Time>,
+    ask_at: Time,
+    answer: Option<Answer>,
+    /// Until then it may be about to give its first answer.
+    expected_until: Time,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    by_address: BTreeMap<String, Peer>,
+    /// By the word of `reshuffle run`.
+    replaced: Vec<String>,
+    lists_a_replaced_one: bool,
+}
+
+impl Peers {
+    pub fn set_replaced(&mut self, addresses: Vec<String>) {
+        self.replaced = addresses;
+    }
+
+    /// Whether a listed master is known to save nothing of this job's. It counts as a blank ledger.
+    pub fn has_foreign(&self) -> bool {
+        self.lists_a_replaced_one
+            || self.answers().any(|(_, answer)| matches!(answer, Some((_, PeerKind::Foreign))))
+    }
+
+    /// How many ledgers a cold ballot needs beside this master's own.
+    pub fn ledgers(&self) -> usize {
+        self.answers()
+            .filter(|(_, answer)| !matches!(answer, Some((_, PeerKind::Foreign | PeerKind::Alias))))
+            .count()
+    }
+
+    /// Keeps a link to each of these addresses and to no other. Returns the links that it has closed.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        mut listed: BTreeSet<&String>,
+        question: impl Fn() -> ToMaster,
+        out: &mut Outbox,
+    ) -> Vec<LinkId> {
+        self.lists_a_replaced_one = self.replaced.iter().any(|address| listed.contains(address));
+        listed.retain(|address| !self.replaced.contains(address));
+        let unlisted = self.by_address.extract_if(.., |address, _| !listed.contains(address));
+        let mut closed: Vec<_> = unlisted.filter_map(|(_, peer)| peer.link).collect();
+        for address in listed {
+            let expected_until = now + ANSWER_HOLDS_FOR;
+            let new = Peer { link: None, asked_at: None, ask_at: now, answer: None, expected_until };
+            let peer = self.by_address.entry(address.clone()).or_insert(new);
+            peer.answer.take_if(|answer| now >= answer.heard_at + ANSWER_HOLDS_FOR);
+            if peer.asked_at.take_if(|at| now >= *at + GIVE_UP_AFTER).is_some() {
+                closed.extend(peer.link.take());
+            }
+            if peer.asked_at.is_none() && now >= peer.ask_at {
+                let link = *peer.link.get_or_insert_with(|| out.dial_master(address));
+                out.send(link, &question());
+                (peer.asked_at, peer.ask_at) = (Some(now), now + ASK_EVERY);
+            }
+        }
+        closed.iter().for_each(|&link| out.close(link));
+        closed
+    }
+
+    pub fn has(&self, link: LinkId) -> bool {
+        self.by_address.values().any(|peer| peer.link == Some(link))
+    }
+
+    /// Whether that master has answered on another link.
+    pub fn is_alias(&self, link: LinkId, master: MasterId) -> bool {
+        let others = self.by_address.values().filter(|peer| peer.link != Some(link));
+        others
+            .filter_map(|peer| peer.answer.as_ref())
+            .any(|it| it.master == master && it.kind != PeerKind::Alias)
+    }
+
+    pub fn note_answer(&mut self, now: Time, link: LinkId, master: MasterId, kind: PeerKind) {
+        if let Some(peer) = self.on(link)
+            && let Some(asked_at) = peer.asked_at.take()
+        {
+            (peer.answer, peer.expected_until) =
+                (Some(Answer { kind, master, asked_at, heard_at: now }), now);
+        }
+    }
+
+    pub fn closed(&mut self, link: LinkId) {
+        if let Some(peer) = self.on(link) {
+            (peer.link, peer.asked_at, peer.answer, peer.expected_until) = Default::default();
+        }
+    }
+
+    fn on(&mut self, link: LinkId) -> Option<&mut Peer> {
+        self.by_address.values_mut().find(|peer| peer.link == Some(link))
+    }
+
+    /// Whether each has answered, has hung up, or has had time enough.
+    pub fn have_had_their_chance(&self, now: Time) -> bool {
+        self.by_address.values().all(|peer| now >= peer.expected_until)
+    }
+
+    /// Each address, with its link and kind if it answers.
+    pub fn answers(&self) -> impl Iterator<Item = (&String, Option<(LinkId, PeerKind)>)> {
+        self.by_address
+            .iter()
+            .map(|(address, peer)| (address, peer.link.zip(peer.answer.as_ref().map(|it| it.kind))))
+    }
+
+    /// All have answered a question that was sent at this time or later.
+    pub fn all_answered_since(&self) -> Option<Time> {
+        let asked = self.by_address.values().map(|peer| Some(peer.answer.as_ref()?.asked_at));
+        asked.min().unwrap_or(Some(Time::MAX))
+    }
+}

@@ -1,0 +1,326 @@
+//! The ballot under way, and this master's answers to those of others.
+//!
+//! A leader asks for the next ballot's promises as it commits. So a decision waits only for its proposal to be saved.
+
+use std::{sync::Arc, time::Duration};
+
+use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Step, Word};
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_wire::{
+    ballot::{FromHolder, LedgerReport, ToHolder},
+    control::Order,
+    patch::Patch,
+    record::{Decisions, HolderSummary, JobName, RecordLabel},
+};
+
+use super::{
+    Council, HolderId,
+    peers::PeerKind,
+    remote::{GONE_AFTER, Remote},
+};
+
+/// How long a proposal waits for the promise of a holder that it could do without.
+const AWAIT_PROMISES_FOR: Duration = ms(1000);
+/// How long a holder that is heard may take to save a proposal.
+const SAVE_WITHIN: Duration = ms(60_000);
+/// The other masters can confirm the lead without a ballot, and usually have by then.
+const CONFIRM_BY_BALLOT_AFTER: Duration = ms(500);
+
+/// What a master wants the record to become.
+pub struct Motion {
+    pub decisions: Decisions,
+    pub word: Option<Word>,
+    /// How it would pass, by the holders that are present.
+    pub quorum: Quorum,
+    /// A release does: each member's save is its last word that its trainers still ask.
+    pub needs_every_member: bool,
+}
+
+/// A ballot with its times.
+pub struct Round {
+    ballot: Ballot<HolderId>,
+    begins_generation: bool,
+    proposed_at: Option<Time>,
+    has_passed: bool,
+}
+
+impl Council {
+    pub fn is_proposing(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.ballot.is_proposed())
+    }
+
+    /// Whether every holder has saved the proposal, so that it can be committed.
+    pub fn has_passed(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.has_passed)
+    }
+
+    /// Whether the ballot under way waits for the worker on this link.
+    pub fn awaits(&self, link: LinkId) -> bool {
+        self.round.as_ref().is_some_and(|round| round.ballot.awaits(HolderId::Link(link)))
+    }
+
+    fn has_promised(&self, link: LinkId) -> bool {
+        !self.awaits(link) && self.round.as_ref().is_some_and(|it| it.ballot.includes(HolderId::Link(link)))
+    }
+
+    /// Whether a ballot is due though nothing is to be decided: to take over, to settle a proposal, to take in a
+    /// restarted worker or a ledger that is behind, or to confirm the lead.
+    pub fn needs_a_ballot(&self, now: Time, woke_at: Time) -> bool {
+        let Some(latest) = self.records.latest_label() else { return false };
+        let is_unconfirmed =
+            |since| now >= since + CONFIRM_BY_BALLOT_AFTER && !self.is_confirmed_since(since);
+        let is_due = |(&link, remote): (&LinkId, &Remote)| match remote.place {
+            _ if remote.is_ledger() => {
+                remote.summary.record.as_ref().is_none_or(|it| it.number < latest.number)
+                    && self.has_promised(link)
+            }
+            place if place.is_listed_process => false,
+            place => {
+                place.is_member && self.has_promised(link)
+                    || remote.is_examined && is_unconfirmed(remote.came_at)
+            }
+        };
+        !self.is_leading()
+            || !latest.is_committed
+            || !self.is_confirmed_since(woke_at)
+            || self.remotes.iter().any(is_due)
+    }
+
+    /// Gathers promises, and proposes the motion once it has them. Returns whether it has proposed it.
+    pub fn put(&mut self, now: Time, motion: Option<Motion>, out: &mut Outbox) -> bool {
+        let begins_generation =
+            matches!(&motion, Some(Motion { quorum: Quorum::ByWord, word: Some(Word::Keep { .. }), .. }));
+        self.round.take_if(|round| begins_generation && !round.begins_generation);
+        if self.round.is_none() && (motion.is_some() || self.is_leading()) {
+            self.begin_round(begins_generation);
+        }
+        self.ask_holders(now, motion.as_ref(), out);
+        motion.is_some_and(|motion| self.has_the_promises(now, &motion) && self.propose(now, motion))
+    }
+
+    fn begin_round(&mut self, begins_generation: bool) {
+        let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
+        if let Some(number) = self.numbering.take_next(begins_generation)
+            && self.ledger.promise(HolderId::Own, run, number).is_ok()
+        {
+            let ballot = Ballot::new(number, HolderId::Own);
+            self.round = Some(Round { ballot, begins_generation, proposed_at: None, has_passed: false });
+        }
+    }
+
+    fn ask_holders(&mut self, now: Time, motion: Option<&Motion>, out: &mut Outbox) {
+        let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
+        let Some(Round { ballot, .. }) = &mut self.round else { return };
+        let will_be_member =
+            |name: &String| motion.is_some_and(|it| it.decisions.roster.members.contains(name));
+        let (number, mut links) = (ballot.number(), Vec::new());
+        for (&link, remote) in self.remotes.iter_mut().filter(|(_, remote)| remote.is_present) {
+            let is_wanted = || match remote.name() {
+                Some(name) => remote.takes_part() || will_be_member(name),
+                None => self.peers.answers().any(|(_, answer)| answer == Some((link, PeerKind::Ledger))),
+            };
+            let holder = HolderId::Link(link);
+            if !ballot.includes(holder) && is_wanted() && ballot.ask(holder, remote.party.clone()) {
+                remote.asked_at = now;
+                links.push(link);
+            }
+        }
+        for link in links {
+            self.send(link, ToHolder::Ask(run, number), out);
+        }
+    }
+
+    fn has_the_promises(&self, now: Time, motion: &Motion) -> bool {
+        let mut remotes = self.remotes.iter();
+        if motion.needs_every_member {
+            let promised =
+                remotes.filter(|&(&link, remote)| remote.place.is_member && self.has_promised(link));
+            return promised.count() == motion.decisions.roster.members.names().len();
+        }
+        !remotes
+            .any(|(&link, it)| it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR && self.awaits(link))
+    }
+
+    fn propose(&mut self, now: Time, motion: Motion) -> bool {
+        let Motion { decisions, word, quorum, needs_every_member } = motion;
+        let circumstances = Circumstances {
+            ledgers: 1 + self.peers.ledgers(),
+            has_foreign_ledger: self.peers.has_foreign(),
+            is_late: quorum == Quorum::Late,
+            word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
+        };
+        let Some(round) = &mut self.round else { return false };
+        for (&link, remote) in &self.remotes {
+            if !(remote.is_present || needs_every_member && remote.place.is_member) {
+                _ = round.ballot.go_on_without(HolderId::Link(link));
+            }
+        }
+        let origin = Record::origin(self.config.fresh_run, decisions.clone());
+        let (base, members) = (self.records.latest().unwrap_or(&origin), decisions.roster.members.clone());
+        let Some(proposal) = round.ballot.propose(base, members.names(), decisions, circumstances) else {
+            return false;
+        };
+        tracing::debug!(number = ?proposal.number, ?quorum, "proposing");
+        round.proposed_at = Some(now);
+        let proposal = self.config.sealer.sealed(proposal);
+        if self.ledger.accept(HolderId::Own, proposal.clone()).is_err() {
+            self.round = None;
+            return false;
+        }
+        self.records.add_own_proposal(proposal);
+        self.recount();
+        true
+    }
+
+    /// Takes a worker's or another ledger's answer.
+    pub fn take_vote(&mut self, now: Time, link: LinkId, vote: FromHolder, out: &mut Outbox) {
+        match vote {
+            FromHolder::Record(patch) => self.take_record(now, link, &patch, out),
+            vote => self.count_vote(HolderId::Link(link), vote, out),
+        }
+    }
+
+    fn count_vote(&mut self, holder: HolderId, vote: FromHolder, out: &mut Outbox) {
+        let Some(round) = &mut self.round else { return };
+        let may_have_it = holder == HolderId::Own || !round.ballot.awaits(HolderId::Own);
+        match vote {
+            FromHolder::Promised { ballot, record } if ballot == round.ballot.number() => {
+                round.ballot.promised(holder, record)
+            }
+            FromHolder::Saved(ballot) if ballot == round.ballot.number() && may_have_it => {
+                match round.ballot.saved(holder) {
+                    Step::Wait => {}
+                    Step::Commit => round.has_passed = true,
+                    Step::Publish(holders) => {
+                        for holder in holders {
+                            self.send_latest(holder, ToHolder::Propose, out);
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn send_latest(&mut self, holder: HolderId, request: fn(Arc<Patch>) -> ToHolder, out: &mut Outbox) {
+        if let HolderId::Link(link) = holder
+            && let Some(remote) = self.remotes.get_mut(&link)
+            && let Some(patch) = self.records.patch_to_latest(&mut remote.summary.record)
+        {
+            self.send(link, request(patch), out);
+        }
+    }
+
+    /// Makes the proposal that has passed the current record.
+    pub fn commit(&mut self, out: &mut Outbox) {
+        let Some(Round { ballot, proposed_at: Some(proposed_at), has_passed: true, .. }) = self.round.take()
+        else {
+            unreachable!("only a proposal that has passed is committed");
+        };
+        let proposal = self.latest().filter(|it| it.number == ballot.number());
+        let record =
+            self.config.sealer.sealed(proposal.expect("any other record ends the round").clone().committed());
+        self.ledger.commit(record.clone());
+        self.records.add(record);
+        self.last_commit = Some((ballot.number().term, proposed_at));
+        self.recount();
+        let peers = self.peers.answers().filter_map(|(_, answer)| Some(HolderId::Link(answer?.0)));
+        for peer in peers.filter(|&peer| ballot.includes(peer)).collect::<Vec<_>>() {
+            self.send_latest(peer, ToHolder::Commit, out);
+        }
+    }
+
+    /// Ends the ballot without a commit.
+    pub fn give_up(&mut self) {
+        self.round = None;
+    }
+
+    pub(super) fn go_on_without(&mut self, link: LinkId) {
+        self.round.take_if(|round| !round.ballot.go_on_without(HolderId::Link(link)));
+    }
+
+    pub(super) fn end_round_if_hopeless(&mut self, now: Time) {
+        let gone = self.remotes.iter().filter(|(_, remote)| now >= remote.heard_at + GONE_AFTER);
+        for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.go_on_without(link);
+        }
+        self.round.take_if(|it| {
+            !self.numbering.is_on_top() || it.proposed_at.is_some_and(|at| now >= at + SAVE_WITHIN)
+        });
+    }
+
+    /// Passes on the answers that waited for a save, if one has ended. Returns whether one has, or why it failed.
+    pub fn finish_save(&mut self, now: Time, out: &mut Outbox) -> Result<bool, String> {
+        let Some(answers) = self.ledger.finish_save(now).transpose()? else { return Ok(false) };
+        for (asker, answer) in answers {
+            match asker {
+                HolderId::Own => self.count_vote(asker, answer, out),
+                HolderId::Link(link) => self.answer_peer(link, Order::Vote(answer), out),
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn report_on_ledger(
+        &self,
+        link: LinkId,
+        job: Option<JobName>,
+        label: Option<&RecordLabel>,
+        out: &mut Outbox,
+    ) {
+        let report = LedgerReport {
+            master: self.config.id,
+            holder: HolderSummary::of(self.ledger.durable()),
+            is_foreign: job.zip(self.config.job.as_ref()).is_some_and(|(theirs, ours)| theirs != *ours)
+                || label.is_some_and(|label| self.config.contradiction(label).is_some()),
+            has_warm_quorum: self.has_warm_quorum(),
+        };
+        self.answer_peer(link, Order::Ledger(Box::new(report)), out);
+    }
+
+    /// Lets this master's ledger take part in another's ballot, or hangs up.
+    pub fn serve_peer(&mut self, link: LinkId, request: ToHolder, out: &mut Outbox) {
+        if self.try_to_serve_peer(link, request, out).is_err() {
+            out.close(link);
+        }
+    }
+
+    fn try_to_serve_peer(
+        &mut self,
+        link: LinkId,
+        request: ToHolder,
+        out: &mut Outbox,
+    ) -> Result<(), Refused> {
+        match request {
+            ToHolder::Fetch => {
+                let whole = Patch::between(None, self.ledger.durable().record().ok_or(Refused)?);
+                self.answer_peer(link, Order::Vote(FromHolder::Record(Arc::new(whole))), out);
+                return Ok(());
+            }
+            ToHolder::Ask(run, number) => {
+                if self.has_warm_quorum() || self.config.launch > Some(number.launch) {
+                    return Err(Refused);
+                }
+                self.ledger.promise(HolderId::Link(link), run, number)?;
+                self.numbering.hear(number);
+                return Ok(());
+            }
+            ToHolder::Propose(patch) => {
+                let proposal = patch.apply(self.ledger.record());
+                let proposal =
+                    proposal.filter(|it| self.config.contradiction(&RecordLabel::of(it)).is_none());
+                self.ledger.accept(HolderId::Link(link), proposal.ok_or(Refused)?)?;
+            }
+            ToHolder::Commit(patch) => self.ledger.commit(patch.apply(self.ledger.record()).ok_or(Refused)?),
+        }
+        let held = self.ledger.record().ok_or(Refused)?;
+        if self
+            .records
+            .latest_label()
+            .is_none_or(|it| it.run != held.run || it.rank() < (held.number, held.is_committed))
+        {
+            self.adopt(held.clone(), false);
+        }
+        Ok(())
+    }
+}

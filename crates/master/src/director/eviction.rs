@@ -1,0 +1,123 @@
+//! Which workers are heard, and which members have been silent for too long.
+//!
+//! A master cannot tell silent workers from its own loss of the network. So silence counts only while it has a quorum.
+
+use std::{mem, time::Duration};
+
+use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
+
+use super::{Director, callers::WorkerSlot};
+use crate::advice::removal_command;
+
+pub struct Eviction {
+    /// `--evict-after`.
+    pub after: Duration,
+    /// When silence was last counted.
+    had_quorum: bool,
+}
+
+impl Eviction {
+    pub fn new(after: Duration) -> Self {
+        Self { after, had_quorum: false }
+    }
+
+    fn is_due(&self, now: Time, slot: &WorkerSlot) -> bool {
+        !slot.is_live(now) && slot.silence >= self.after
+    }
+}
+
+impl Director {
+    pub fn hears(&self, now: Time, name: &str) -> bool {
+        self.workers.get(name).is_some_and(|slot| slot.is_live(now))
+    }
+
+    pub fn link_of(&self, name: &str) -> Option<LinkId> {
+        self.workers.get(name)?.link
+    }
+
+    /// With when each was last heard.
+    pub fn connected_workers(&self) -> impl Iterator<Item = (&String, Time)> {
+        self.workers.iter().filter_map(|(name, slot)| slot.link.map(|_| (name, slot.heard_at)))
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.connected_workers().next().is_some()
+    }
+
+    pub fn hears_most_members(&self, now: Time) -> bool {
+        self.members().filter(|(_, slot)| slot.is_live(now)).count() * 2
+            > self.state.roster.members.names().len()
+    }
+
+    /// Whether some have stayed for longer than they would if they could reach a better master.
+    pub fn has_settled_members(&self, now: Time) -> bool {
+        self.members().any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER)
+    }
+
+    pub fn has_had_all_members_for(&self, now: Time, duration: Duration) -> bool {
+        self.members().all(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + duration)
+    }
+
+    pub fn has_missed_a_member_for(&self, now: Time, duration: Duration) -> bool {
+        self.members().any(|(_, slot)| !slot.is_live(now) && now.saturating_sub(slot.heard_at) >= duration)
+    }
+
+    pub fn forgive_silence(&mut self, now: Time, name: &str) {
+        if let Some(slot) = self.workers.get_mut(name) {
+            slot.forgive_silence(now);
+        }
+    }
+
+    /// Counts the time since the last call against every worker, if there was a quorum then and is now.
+    pub fn count_silence(&mut self, now: Time, elapsed: Duration, has_quorum: bool) {
+        if mem::replace(&mut self.eviction.had_quorum, has_quorum) && has_quorum {
+            for slot in self.workers.values_mut() {
+                slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
+            }
+        }
+    }
+
+    pub fn are_the_absent_overdue(&self, now: Time) -> bool {
+        self.members().all(|(_, slot)| slot.is_live(now) || self.eviction.is_due(now, slot))
+    }
+
+    /// The members that have been silent for too long, or why they must stay.
+    pub fn members_to_evict(
+        &self,
+        now: Time,
+        is_exempt: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>, String> {
+        let overdue =
+            self.members().filter(|(name, slot)| self.eviction.is_due(now, slot) && !is_exempt(name));
+        let overdue: Vec<_> = overdue.map(|(name, _)| name.clone()).collect();
+        // Nothing is known of a member's disk until it has come. If it never does, it will be overdue too.
+        let is_known = |slot: &WorkerSlot| slot.incarnation.is_some() || self.eviction.is_due(now, slot);
+        match self.lack_of_disk(&overdue) {
+            Some(line) => Err(line),
+            None if self.members().all(|(_, slot)| is_known(slot)) => Ok(overdue),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Why the other members could not hold the corpus, if so.
+    /// If the rest could not go on anyway, the overdue had better stay members: then their return is enough.
+    fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
+        overdue.first()?;
+        let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
+        let needed = self.spec().sizes.ample_disk(rest.clone().count() as u32);
+        let (name, what, bytes) = rest.find_map(|(name, slot)| {
+            let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
+            match (slot.disk.fixed_bytes(), capacity) {
+                (Some(bytes), _) if bytes < needed => Some((name, "--disk", bytes)),
+                (_, Some(bytes)) if bytes < needed => Some((name, "room on the file system", bytes)),
+                _ => None,
+            }
+        })?;
+        Some(format!(
+            "cannot evict {}: slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
+             bring back what is lost, add workers, or give them more; or, to go on regardless, run {}",
+            some_of(overdue.iter()),
+            removal_command(overdue.iter(), ""),
+        ))
+    }
+}

@@ -1,0 +1,253 @@
+//! Runs the job by its current record, and keeps the links to the nodes.
+//!
+//! | modules | their part |
+//! |---|---|
+//! | `nodes`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
+//! | `eviction` | who is heard, and who has been silent for too long |
+//! | `record` | following the job record as it changes |
+//! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
+//! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
+//! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
+//! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
+//! | `repeat`, `outage` | when a stream is sent again |
+//! | `orders`, `status`, `accounts`, `waits` | what goes out |
+
+mod accounts;
+mod barrier;
+mod callers;
+mod delivery;
+mod early_start;
+mod eviction;
+mod exchange;
+mod namesakes;
+mod nodes;
+mod orders;
+mod outage;
+mod pace;
+mod record;
+mod relay_rates;
+mod repeat;
+mod reports;
+mod segments;
+mod status;
+mod waits;
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_wire::{
+    control::{FromMaster, JobState, Order, RelayAddress, Roster, Term, WorkerInfo},
+    frame::Incarnation,
+};
+
+pub use self::callers::{SILENT_AFTER, clipped};
+use self::{
+    accounts::Accounts,
+    callers::{Caller, Node, WorkerSlot},
+    delivery::Delivery,
+    eviction::Eviction,
+    exchange::Directory,
+    outage::TotalOutage,
+    record::Founded,
+    relay_rates::RelayRates,
+};
+use crate::{LinkFor, Logbook, MasterConfig, council::Council};
+
+/// How long a new master waits for all members before it sets the link to work. Who misses the start of a stream must be
+/// sent that part plain.
+const GATHER_FOR: Duration = ms(2000);
+
+/// Comings and goings that the [`Council`] must hear of.
+pub enum Movement {
+    WorkerCame {
+        link: LinkId,
+        name: String,
+        incarnation: Incarnation,
+        info: Box<WorkerInfo>,
+    },
+    WorkerLeft(LinkId),
+    /// A sender or a relay of this job.
+    NodeCame {
+        term_seen: Term,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// The record may be out of date, so no node is told anything.
+    Idle,
+    Gathering {
+        until: Time,
+    },
+    Directing,
+}
+
+pub struct Director {
+    /// Absent while the master knows of no record.
+    job: Option<Founded>,
+    /// Until then, its members are those that the master was started with.
+    state: JobState,
+    phase: Phase,
+    term: Term,
+    log: Logbook,
+    is_log_to_be_saved: bool,
+    link_for: LinkFor,
+    has_credentials: bool,
+    eviction: Eviction,
+    /// Why nothing is decided until an operator acts.
+    obstacle: Option<String>,
+
+    callers: BTreeMap<LinkId, Caller>,
+    workers: BTreeMap<String, WorkerSlot>,
+    /// Senders and relays.
+    nodes: BTreeMap<LinkId, Node>,
+    movements: Vec<Movement>,
+
+    relays: Vec<RelayAddress>,
+    relay_rates: RelayRates,
+    directory: Directory,
+    delivery: Option<Delivery>,
+    goals_set: u64,
+has_taken_work_back: bool,
+    outage: TotalOutage,
+    accounts: Accounts,
+}
+
+impl Director {
+    pub fn new(config: &MasterConfig, log: Logbook, now: Time) -> Self {
+        let mut director = Self {
+            job: None,
+            state: JobState::new(Roster::first(config.members.clone()), None),
+            phase: Phase::Idle,
+            term: Term(0),
+            log: Logbook { corpus: config.corpus.clone(), ..log },
+            is_log_to_be_saved: false,
+            link_for: config.link.clone(),
+            has_credentials: config.sealer.has_credentials(),
+            eviction: Eviction::new(config.evict_after),
+            obstacle: None,
+            callers: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            movements: Vec::new(),
+            relays: Vec::new(),
+            relay_rates: RelayRates::default(),
+            directory: Directory::default(),
+            delivery: None,
+            goals_set: 0, has_taken_work_back: false,
+            outage: TotalOutage::default(),
+            accounts: Accounts::default(),
+        };
+        director.update_slots(now);
+        director
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.state.roster
+    }
+
+    pub fn logbook(&self) -> &Logbook {
+        &self.log
+    }
+
+    pub fn take_need_to_save(&mut self) -> bool {
+        mem::take(&mut self.is_log_to_be_saved)
+    }
+
+    /// Senders whose work was taken back must be told the goal again at once.
+pub fn take_need_for_another_turn(&mut self) -> bool { mem::take(&mut self.has_taken_work_back) }
+
+pub fn set_has_init(&mut self, has_init: bool) {
+        self.is_log_to_be_saved |= mem::replace(&mut self.log.has_init, has_init) != has_init;
+    }
+
+    pub fn set_link_for(&mut self, spec: &JobSpec) {
+        self.log.link = (self.link_for)(spec);
+    }
+
+    pub fn set_term(&mut self, term: Term) {
+        self.term = term;
+    }
+
+    /// Notes a fault.
+    pub fn note(&mut self, now: Time, text: String) {
+        self.log.note(&self.state, now, text);
+    }
+
+    pub fn take_movements(&mut self) -> Vec<Movement> {
+        mem::take(&mut self.movements)
+    }
+
+    pub fn count_control_bytes(&mut self, bytes: u64) {
+        self.accounts.control_bytes += bytes;
+    }
+
+    /// Sends an order in this master's term. Those to workers cross the shared link, and are counted.
+    pub fn order(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
+        let bytes = out.send(link, &FromMaster { term: self.term, order });
+        if let Some(Caller::Worker(_)) = self.callers.get(&link) {
+            self.count_control_bytes(bytes);
+        }
+    }
+
+    fn send_orders(&mut self, orders: impl IntoIterator<Item = (LinkId, Order)>, out: &mut Outbox) {
+        for (link, order) in orders {
+            self.order(link, order, out);
+        }
+    }
+
+    fn members(&self) -> impl Iterator<Item = (&String, &WorkerSlot)> + Clone {
+        self.workers.iter().filter(|(_, slot)| slot.index.is_some())
+    }
+
+    /// The members and their disks, once each has said what it has.
+    pub fn member_disks(&self) -> Option<(Membership, Vec<DiskLimit>)> {
+        let disks = self.members().map(|(_, slot)| slot.incarnation.map(|_| slot.disk));
+        Some((self.state.roster.members.clone(), disks.collect::<Option<_>>()?))
+    }
+
+    fn spec(&self) -> Arc<JobSpec> {
+        self.job.as_ref().expect("only a job that has a record is directed").spec.clone()
+    }
+
+    /// Gives the nodes their orders, if the council is sure of the record.
+    pub fn direct_the_job(
+        &mut self,
+        now: Time,
+        council: &mut Council,
+        is_heartbeat_due: bool,
+        out: &mut Outbox,
+    ) {
+        if !council.may_direct() {
+            self.phase = Phase::Idle;
+            return;
+        }
+        if self.phase == Phase::Idle {
+            self.phase = if self.delivery.is_some() {
+                Phase::Directing
+            } else {
+                Phase::Gathering { until: now + GATHER_FOR }
+            };
+        }
+        if let Phase::Gathering { until } = self.phase {
+            if now < until && self.members().any(|(_, slot)| slot.report.is_none()) {
+                return;
+            }
+            self.phase = Phase::Directing;
+            self.resume_course();
+        }
+        self.end_filling_if_due(now);
+        self.repeat_after_setback(now, out);
+        self.choose_goal(out);
+        self.restart_delivery_in_outage(now, out);
+        self.consider_repeating(now, out);
+        self.divide_the_cap(now);
+        self.welcome_newcomers(council, out);
+        self.update_senders_and_relays(out);
+        self.drive_stream(now, out);
+        self.announce_addresses(is_heartbeat_due, out);
+        self.update_workers(council, out);
+        self.tell_of_crossed_segments(out);
+    }
+}

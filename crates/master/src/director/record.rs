@@ -1,0 +1,139 @@
+//! Following the job record as it changes.
+
+use std::{mem, sync::Arc};
+
+use reshuffle_node::{Outbox, Time, names::some_of};
+use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_wire::{
+    control::{BallotNumber, Course, JobState, Release, Roster, RunId},
+    record::{JobName, JobRecord},
+    status::EventKind,
+};
+
+use super::{Director, Phase, callers::WorkerSlot};
+
+/// What the current record says, beside the roster and the release.
+pub struct Founded {
+    pub name: Option<JobName>,
+    pub spec: Arc<JobSpec>,
+    run: RunId,
+    pub number: BallotNumber,
+    is_release_early: bool,
+}
+
+impl Founded {
+    fn of(record: &JobRecord) -> Self {
+        let (name, spec) = (record.payload.name.clone(), Arc::new(record.payload.spec.clone()));
+        Self { name, spec, run: record.run, number: record.number, is_release_early: record.payload.is_early }
+    }
+}
+
+impl Director {
+    /// Goes on by a record that this master has committed. `by` says who has changed the members, if they differ.
+    pub fn take_commit(&mut self, now: Time, record: &JobRecord, by: &str, is_release: bool) {
+        self.job = Some(Founded::of(record));
+        self.set_link_for(&record.payload.spec);
+        let (old, new) =
+            (mem::replace(&mut self.state.roster, record.payload.roster.clone()), &record.payload.roster);
+        if (old.version, &old.members) != (new.version, &new.members) {
+            for (verb, these, those) in [("added", new, &old), ("removed", &old, new)] {
+                let names =
+                    some_of(these.members.names().iter().filter(|name| !those.members.contains(name)));
+                if !names.is_empty() {
+                    self.log.note_as(&self.state, EventKind::Membership, now, format!("{by} {verb} {names}"));
+                }
+            }
+            self.update_slots(now);
+        }
+        if let Some(release) = record.payload.release.clone().filter(|_| is_release) {
+            self.release(now, release, record.payload.is_early);
+        }
+    }
+
+    /// Goes on by a record that was read from a holder, or that another master has proposed.
+    pub fn take_found_record(
+        &mut self,
+        now: Time,
+        record: &JobRecord,
+        is_from_a_worker: bool,
+        out: &mut Outbox,
+    ) {
+        let (decided, old) = (&record.payload, self.job.replace(Founded::of(record)));
+        self.set_link_for(&decided.spec);
+        let is_other_run = old.is_some_and(|old| old.run != record.run);
+        if is_other_run {
+            (self.log.epochs, self.log.proposed, self.log.course) = Default::default();
+        }
+        self.log.align_with(decided.release.as_ref());
+        self.start_from(now, JobState::new(decided.roster.clone(), decided.release.clone()), out);
+        if is_from_a_worker {
+            self.log.note_as(
+                &self.state,
+                EventKind::Recovery,
+                now,
+                "restored the job record from a worker".into(),
+            );
+        }
+    }
+
+    /// Goes back to knowing of no job.
+    pub fn forget_record(&mut self, now: Time, first_members: Membership, out: &mut Outbox) {
+        self.job = None;
+        self.start_from(now, JobState::new(Roster::first(first_members), None), out);
+    }
+
+    fn start_from(&mut self, now: Time, state: JobState, out: &mut Outbox) {
+        (self.state, self.delivery, self.phase) = (state, None, Phase::Idle);
+        self.update_slots(now);
+        // What those have reported was in answer to another record.
+        let welcomed = self.links_told().filter(|(_, told)| told.welcome).map(|(link, _)| link);
+        for link in welcomed.collect::<Vec<_>>() {
+            self.hang_up(now, link, out);
+        }
+    }
+
+    /// Turns the link to where the last master had it heading, as far as the ledger or any member knows.
+    pub(super) fn resume_course(&mut self) {
+        let courses = self.members().filter_map(|(_, slot)| slot.course.as_ref()).chain([&self.log.course]);
+        let latest =
+            courses.filter(|it| it.serial == self.state.serial()).max_by_key(|it| (it.term, it.goal));
+        let is_early = self.job.as_ref().is_some_and(|job| job.is_release_early);
+        (self.state.is_filling, self.state.jump) = match latest {
+            None | Some(Course { is_filling: true, .. }) if is_early => {
+                (true, self.state.release.as_ref().map(Release::portion))
+            }
+            latest => (false, latest.and_then(|course| course.jump.clone())),
+        };
+    }
+
+    /// Brings the slots in line with the roster.
+    pub(super) fn update_slots(&mut self, now: Time) {
+        let members = &self.state.roster.members;
+        for name in members.names() {
+            self.workers.entry(name.clone()).or_insert_with(|| WorkerSlot::new(now));
+        }
+        self.workers.retain(|name, slot| {
+            if slot.index.is_none() {
+                slot.forgive_silence(now);
+            }
+            (slot.index, slot.needs) = (members.index_of(name), None);
+            slot.index.is_some() || slot.link.is_some()
+        });
+        // Needs are addressed by place in the roster, so none of the old goal's may be passed on.
+        for node in self.nodes.values_mut() {
+            node.told.directive = None;
+        }
+    }
+
+    /// Whether the worker has been told the present roster, and has reported since.
+    pub fn knows_roster(&self, name: &str) -> bool {
+        let slot = self.workers.get(name).filter(|slot| slot.told.directive.is_some());
+        slot.and_then(|slot| slot.report.as_ref())
+            .is_some_and(|it| it.roster_version == self.state.roster.version)
+    }
+
+    /// Whether the worker is connected, and does not know the present roster.
+    pub fn lacks_roster(&self, name: &str) -> bool {
+        self.link_of(name).is_some() && !self.knows_roster(name)
+    }
+}

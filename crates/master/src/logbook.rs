@@ -1,0 +1,112 @@
+//! All that a master keeps in its ledger. It grows with workers, never with samples.
+
+use reshuffle_node::Time;
+use reshuffle_wire::{
+    control::{Course, JobState, LinkSettings, Release, Term},
+    record::JobHolder,
+    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
+};
+use serde::{Deserialize, Serialize};
+
+/// A ledger in a file is rewritten whole at every save.
+const KEPT_EPOCHS: usize = 2000;
+const KEPT_EVENTS: usize = 200;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub holder: JobHolder,
+    pub logbook: Logbook,
+}
+
+impl Saved {
+    /// The job as far as the ledger alone can tell. Absent if it has no record.
+    pub fn status(&self) -> Option<Status> {
+        let (record, mut logbook) = (self.holder.record()?, self.logbook.clone());
+        let decided = record.payload.clone();
+        logbook.align_with(decided.release.as_ref());
+        Some(Status {
+            job: decided.name,
+            run: Some(record.run),
+            spec: Some(decided.spec),
+            ..logbook.status(&JobState::new(decided.roster, decided.release), self.holder.promised().term)
+        })
+    }
+}
+
+/// What a master notes for itself and for operators. None of it takes a ballot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Logbook {
+    /// An operator has given `reshuffle init`, and no record has the job's name yet.
+    pub has_init: bool,
+    pub course: Course,
+    /// The addresses that the last worker with several has listed. Only commands go by them.
+    pub masters: Vec<String>,
+    pub link: LinkSettings,
+    pub corpus: CorpusPaths,
+    pub epochs: Vec<EpochFigures>,
+    /// Of a release that is being voted on, for whichever master finds that it has passed.
+    pub proposed: Option<EpochFigures>,
+    pub events: Vec<JobEvent>,
+}
+
+impl Logbook {
+    pub(crate) fn add_epoch(&mut self, figures: EpochFigures) {
+        self.epochs.push(figures);
+        self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
+    }
+
+    /// Keeps the figures up to a release that was found in a record.
+    pub(crate) fn align_with(&mut self, release: Option<&Release>) {
+        self.epochs.retain(|figures| release.is_some_and(|it| figures.serial <= it.serial));
+        let has_passed = |figures: &EpochFigures| {
+            release.is_some_and(|it| (it.serial, it.epoch) == (figures.serial, figures.epoch))
+        };
+        if let Some(figures) = self.proposed.take().filter(has_passed) {
+            self.add_epoch(figures);
+        }
+    }
+
+    /// Notes a fault.
+    pub(crate) fn note(&mut self, state: &JobState, now: Time, text: String) {
+        self.note_as(state, EventKind::Fault, now, text);
+    }
+
+    /// The event reaches the ledger with the next save.
+    pub(crate) fn note_as(&mut self, state: &JobState, kind: EventKind, now: Time, text: String) {
+        match kind {
+            EventKind::Fault => tracing::warn!("{text}"),
+            EventKind::Recovery | EventKind::Membership => tracing::info!("{text}"),
+        }
+        self.events.push(JobEvent { unix_s: now.as_secs_f64(), serial: state.open_serial(), kind, text });
+        self.events.drain(..self.events.len().saturating_sub(KEPT_EVENTS));
+    }
+
+    /// A status without the job's identity, and without what only a running master knows.
+    pub(crate) fn status(&self, state: &JobState, term: Term) -> Status {
+        let release = state.release.as_ref();
+        Status {
+            job: None,
+            run: None,
+            spec: None,
+            epoch: release.map(|release| release.epoch),
+            checkpoint: release.and_then(|release| release.checkpoint.clone()),
+            term,
+            launch: state.roster.launch.id,
+            master_incarnation: None,
+            masters: self.masters.clone(),
+            leads: false,
+            members: state.roster.members.clone(),
+            released_members: release.map(|release| release.members.clone()),
+            evicted: state.roster.evicted.clone(),
+            // An epoch that started early has no figures to show until its slices are whole.
+            epochs: self.epochs.iter().filter(|it| it.serial != state.open_serial()).cloned().collect(),
+            next: None,
+            stragglers: Vec::new(),
+            workers: Vec::new(),
+            nodes: Vec::new(),
+            events: self.events.clone(),
+            link: self.link.clone(),
+            corpus: self.corpus.clone(),
+        }
+    }
+}

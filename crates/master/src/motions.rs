@@ -1,0 +1,166 @@
+//! What to put to the next ballot: the founding or a launch, an operator's request, an eviction, or a release.
+
+use std::collections::BTreeSet;
+
+use reshuffle_agreement::{Quorum, Word};
+use reshuffle_node::{LinkId, Outbox, Time};
+use reshuffle_plan::Membership;
+use reshuffle_wire::{control::Term, record::Decisions};
+
+use crate::{Master, council::Motion, requests::Wish, roster};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// Founding the job, taking it over or taking a holder in. The members and the release stay.
+    Upkeep,
+    Launch,
+    /// By the operator's link.
+    Request(LinkId),
+    Eviction,
+    Release,
+}
+
+impl Master {
+    /// Commits the proposal if it has passed.
+    pub(crate) fn conclude_ballot(&mut self, now: Time, out: &mut Outbox) {
+        let Some(purpose) = self.proposed.filter(|_| self.council.has_passed()) else { return };
+        // Each member has reported before it answered, so any request that was taken back until then is known.
+        if purpose == Purpose::Release && !self.director.all_still_ask() {
+            return self.council.give_up();
+        }
+        let led_in = self.council.led_in();
+        self.council.commit(out);
+        let record = self.council.current().expect("it has just been committed");
+        if led_in != Some(record.number.term) && record.number.term > Term(1) {
+            self.director.note(now, format!("a master took over in term {}", record.number.term));
+        }
+        let by = match purpose {
+            Purpose::Launch => "a launch",
+            Purpose::Request(_) => "an operator",
+            Purpose::Eviction => "--evict-after",
+            Purpose::Upkeep | Purpose::Release => "a ballot that was repeated",
+        };
+        self.director.take_commit(now, record, by, purpose == Purpose::Release);
+        if let Purpose::Request(link) = purpose {
+            self.requests.entry(link).and_modify(|request| request.is_committed = request.was_proposed);
+        }
+    }
+
+    /// Begins the next ballot, unless one has been proposed and may yet pass.
+    pub(crate) fn advance_ballot(&mut self, now: Time, out: &mut Outbox) {
+        if self.council.is_proposing() {
+            return;
+        }
+        let (purpose, motion) = self.next_motion(now).unzip();
+        if self.council.put(now, motion, out) {
+            self.proposed = purpose;
+            match purpose {
+                Some(Purpose::Release) => self.director.note_release_proposed(now),
+                Some(Purpose::Request(link)) => {
+                    _ = self.requests.entry(link).and_modify(|it| it.was_proposed = true)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether this master may begin a job that has no record anywhere.
+    pub(crate) fn may_found(&self) -> bool {
+        match self.config.job {
+            _ if self.config.launch.is_some() => true,
+            Some(_) => self.director.logbook().has_init,
+            None => self.council.has_etcd() || self.is_listed_first,
+        }
+    }
+
+    /// Whether it has a `--job` that no record has, and has yet to be told to give it to one.
+    pub(crate) fn awaits_init(&self) -> bool {
+        self.config.job.is_some()
+            && !self.may_found()
+            && self.council.latest().is_none_or(|record| record.payload.name.is_none())
+    }
+
+    /// Whether all the workers that it was started with are there, and every other master that runs has answered.
+    pub(crate) fn hears_all_it_was_given(&self, now: Time) -> bool {
+        let given = &self.config.members;
+        self.council.has_heard_the_other_masters(now)
+            && given.names().iter().all(|name| self.director.hears(now, name))
+            && self.council.quorum_for(given, false, Some(&self.word_to_begin(given))).is_some()
+    }
+
+    fn word_to_begin(&self, members: &Membership) -> Word {
+        let names = self.config.members.names().iter().filter(|name| members.contains(name));
+        Word::Begin { names: BTreeSet::from_iter(names.cloned()) }
+    }
+
+    fn next_motion(&mut self, now: Time) -> Option<(Purpose, Motion)> {
+        if self.awaits_init() {
+            return None;
+        }
+        let is_settled = self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed);
+        let release = self.director.release_if_confirmed(now).filter(|_| is_settled);
+        let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
+        let base = match self.council.decisions_to_build_on() {
+            Some(decided) => Decisions { name, ..decided },
+            None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
+        };
+        let motion = |purpose, decisions: Decisions, word: Option<Word>| {
+            let is_late = self.director.are_the_absent_overdue(now);
+            let quorum = self.council.quorum_for(&decisions.roster.members, is_late, word.as_ref())?;
+            Some((purpose, Motion { decisions, word, quorum, needs_every_member: false }))
+        };
+
+        let launch = self.config.launch.filter(|_| self.council.is_launch_pending());
+        if (is_founding || launch.is_some()) && self.hears_all_it_was_given(now) {
+            let word = Some(self.word_to_begin(&self.config.members));
+            return match launch.map(|id| roster::launched(&base, id, &self.config.members)) {
+                Some(roster) => motion(Purpose::Launch, Decisions { roster, ..base }, word),
+                None => motion(Purpose::Upkeep, base, word)
+                    .filter(|_| self.may_found() || self.requests.values().any(|it| it.wish.is_forced())),
+            };
+        }
+        if launch.is_some() {
+            return None;
+        }
+        let mut waiting =
+            self.requests.iter().filter(|(_, it)| !it.is_committed && !matches!(it.wish, Wish::Init));
+        let requested = waiting.find_map(|(&link, request)| {
+            let roster = request.wish.applied_to(&base.roster).ok()?;
+            let word = if is_founding {
+                let may_found = self.may_found() || request.wish.is_forced();
+                Some(
+                    (may_found && self.council.has_heard_the_other_masters(now))
+                        .then(|| self.word_to_begin(&roster.members))?,
+                )
+            } else {
+                request.wish.word(&self.director.roster().members, &roster.members)
+            };
+            motion(Purpose::Request(link), Decisions { roster, ..base.clone() }, word)
+        });
+        let eviction = || {
+            let overdue = self.members_to_evict(now).ok().filter(|names| is_settled && !names.is_empty())?;
+            motion(
+                Purpose::Eviction,
+                Decisions { roster: roster::evicting(&base.roster, overdue)?, ..base.clone() },
+                None,
+            )
+        };
+        let upkeep = || {
+            let is_due = self.has_quorum(now) && self.council.needs_a_ballot(now, self.woke_at);
+            is_due.then(|| motion(Purpose::Upkeep, base.clone(), None))?
+        };
+        requested.or_else(eviction).or_else(upkeep).or_else(|| {
+            let (release, is_early) = release?;
+            let decisions = Decisions { release: Some(release), is_early, ..base.clone() };
+            Some((
+                Purpose::Release,
+                Motion { decisions, word: None, quorum: Quorum::Warm, needs_every_member: true },
+            ))
+        })
+    }
+
+    /// The members that have been silent for too long, or why they must stay.
+    pub(crate) fn members_to_evict(&self, now: Time) -> Result<Vec<String>, String> {
+        self.director.members_to_evict(now, |name| self.launch.has_command_ended(name))
+    }
+}

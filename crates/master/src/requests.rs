@@ -1,0 +1,146 @@
+//! Operators' requests, from their arrival to their answer. An operator hears of success only after the commit.
+
+use std::time::Duration;
+
+use reshuffle_agreement::Word;
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_plan::Membership;
+use reshuffle_wire::control::{CONFIRM_WITHIN, JoiningId, Order, Roster};
+
+use crate::{Master, motions::Purpose, roster};
+
+/// A worker that was added back turns its trainers away until it knows, so the answer waits for that.
+const AWAIT_THE_ADDED_FOR: Duration = ms(2000);
+/// Time for workers and other masters to tell a master that does not lead what it has missed.
+const AWAIT_THE_HOLDERS_FOR: Duration = ms(2000);
+
+pub enum Wish {
+    Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
+    TakeIn { joining: Vec<(String, JoiningId)>, returning: Vec<String> },
+    Init,
+}
+
+impl Wish {
+    pub fn applied_to(&self, old: &Roster) -> Result<Roster, String> {
+        match self {
+            Self::Change { add, remove, .. } => roster::changed(old, add, remove),
+            Self::TakeIn { joining, returning } => roster::taking_in(old, joining, returning),
+            Self::Init => Ok(old.clone()),
+        }
+    }
+
+    pub fn is_forced(&self) -> bool {
+        matches!(self, Self::Change { is_forced: true, .. })
+    }
+
+    /// To remove members is to say that the job is to go on with the rest of those that `status` has shown.
+    pub fn word(&self, shown: &Membership, after: &Membership) -> Option<Word> {
+        let Self::Change { remove, is_forced, .. } = self else { return None };
+        let names = shown.names().iter().filter(|name| after.contains(name)).cloned().collect();
+        (*is_forced || !remove.is_empty()).then_some(Word::Keep { names, is_forced: *is_forced })
+    }
+
+    fn added(&self) -> Vec<&String> {
+        match self {
+            Self::Change { add, .. } => add.iter().collect(),
+            Self::TakeIn { joining, returning } => {
+                joining.iter().map(|(name, _)| name).chain(returning).collect()
+            }
+            Self::Init => Vec::new(),
+        }
+    }
+}
+
+pub struct Request {
+    pub wish: Wish,
+    pub made_at: Time,
+    /// If so, it may take effect whatever becomes of this master.
+    pub was_proposed: bool,
+    pub is_committed: bool,
+}
+
+impl Master {
+    pub(crate) fn take_request(&mut self, now: Time, link: LinkId, wish: Wish, out: &mut Outbox) {
+        if let Some(line) = self.objection_to_wish(now, &wish) {
+            return self.director.answer_and_close(now, link, Order::Refused(line), out);
+        }
+        if wish.is_forced() {
+            self.council.believe_unsealed_records();
+        }
+        if matches!(wish, Wish::Init) && !self.has_named_record() {
+            self.director.set_has_init(true);
+        }
+        self.requests.insert(link, Request { wish, made_at: now, was_proposed: false, is_committed: false });
+    }
+
+    fn objection_to_wish(&self, now: Time, wish: &Wish) -> Option<String> {
+        if let Some(awaited) = self.awaited_by_launch(now) {
+            return Some(format!("the job waits for {awaited}; to go on without them, launch it again"));
+        }
+        match wish {
+            Wish::Change { add, remove, .. } => {
+                add.iter().chain(remove).find_map(|name| Some(Membership::check_name(name).err()?.to_string()))
+            }
+            Wish::TakeIn { .. } => None,
+            Wish::Init => self.council.job_name().is_none().then(|| {
+                "the master has no --job, and a job with no name needs no `init`; to name it, restart the master with \
+                 --job NAME"
+                    .into()
+            }),
+        }
+    }
+
+    pub(crate) fn has_named_record(&self) -> bool {
+        self.council.current().is_some_and(|record| record.payload.name.is_some())
+    }
+
+    pub(crate) fn answer_requests(&mut self, now: Time, out: &mut Outbox) {
+        let answers =
+            self.requests.iter().filter_map(|(&link, it)| Some((link, self.answer_to(now, link, it)?)));
+        for (link, answer) in answers.collect::<Vec<_>>() {
+            self.requests.remove(&link);
+            self.director.order(link, answer, out);
+        }
+    }
+
+    fn answer_to(&self, now: Time, link: LinkId, request: &Request) -> Option<Order> {
+        let (wish, waited) = (&request.wish, now - request.made_at);
+        let is_done = match wish {
+            // The workers may be started only after this has returned.
+            Wish::Init => {
+                self.has_named_record() || waited >= AWAIT_THE_HOLDERS_FOR && self.council.has_saved_all()
+            }
+            _ => request.is_committed,
+        };
+        if is_done {
+            let is_awaited =
+                waited < AWAIT_THE_ADDED_FOR && wish.added().iter().any(|it| self.director.lacks_roster(it));
+            return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
+        }
+        let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
+        let members = match wish.applied_to(self.director.roster()) {
+            Err(line) => return is_informed.then_some(Order::Refused(line)),
+            Ok(roster) => roster.members,
+        };
+        if waited >= AWAIT_THE_HOLDERS_FOR
+            && !request.was_proposed
+            && let Some(Word::Keep { names, is_forced: false }) =
+                wish.word(&self.director.roster().members, &members)
+            && let Some(doubt) = self.need_for_force(&members, names)
+        {
+            return Some(Order::Refused(format!(
+                "that leaves no majority, and {doubt}, so the job may have gone on elsewhere; once the other masters \
+                 or the workers that you remove are stopped, repeat this with --force"
+            )));
+        }
+        (waited >= CONFIRM_WITHIN).then(|| {
+            Order::Unconfirmed(if self.proposed == Some(Purpose::Request(link)) {
+                "too few workers have saved it".into()
+            } else if self.has_quorum(now) {
+                "too few of the members that it leaves are heard; start them, or remove them too".into()
+            } else {
+                self.advice_without_quorum(now)
+            })
+        })
+    }
+}
