@@ -16,7 +16,7 @@ const ADVISE_UNDER_ETCD_WITHIN: Duration = ms(7000);
 
 impl Master {
     pub(crate) fn has_quorum(&self, now: Time) -> bool {
-        !self.awaits_init() && self.council.has_quorum(self.director.are_the_absent_overdue(now))
+        self.may_decide() && self.council.has_quorum(self.director.are_the_absent_overdue(now))
     }
 
     pub(crate) fn standing(&self, now: Time) -> Standing {
@@ -93,7 +93,7 @@ impl Master {
         if self.council.is_launch_pending() || self.is_idle_standby() {
             return None;
         }
-        if self.council.has_quorum(true) && !self.awaits_init() {
+        if self.council.has_quorum(true) && self.may_decide() {
             return self.members_to_evict(now).err();
         }
         if self.council.led_in().is_some() && !self.council.is_leading() {
@@ -121,6 +121,10 @@ impl Master {
                      it by `reshuffle init RUN`"
                 ),
             };
+        }
+        if self.doubts_the_unnamed_job() {
+            return "the workers' folders hold a job with no name, whose corpus is not known to be this master's; give the master \
+ that job's --corpus, or the workers empty folders".into();
         }
         let members = self.director.roster().members.names();
         let (heard, missing): (BTreeSet<_>, _) =

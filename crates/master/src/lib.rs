@@ -118,9 +118,10 @@ impl Master {
         (self.settings_to_found, self.has_news) = (Some(spec), true);
     }
 
-    /// Whether it would found the job now, if it had the settings.
+    /// Whether it would found the job now, or give an unnamed one its name, if it had the settings.
     pub fn needs_settings(&self) -> bool {
-        self.spec().is_none() && self.may_found() && self.hears_all_it_was_given(self.decided_at)
+        let would_found = self.council.latest().is_none() && self.hears_all_it_was_given(self.decided_at);
+        self.settings_to_found.is_none() && self.may_found() && (would_found || self.doubts_the_unnamed_job())
     }
 
     /// The job's settings or, while there is no record, those that it would found the job with.
@@ -215,7 +216,7 @@ impl Master {
         self.director.announce_standing(self.standing(now), out);
         self.director.direct_the_job(now, &mut self.council, is_heartbeat_due, out);
         self.has_news |= self.director.take_need_for_another_turn();
-self.advance_ballot(now, out);
+        self.advance_ballot(now, out);
         if is_heartbeat_due || self.has_quorum(now) {
             self.director.set_obstacle(now, self.obstacle(now));
         }

@@ -80,6 +80,20 @@ impl Master {
             && self.council.latest().is_none_or(|record| record.payload.name.is_none())
     }
 
+    /// Whether it has a `--job`, and was shown an unnamed job that is not known to have its corpus.
+    pub(crate) fn doubts_the_unnamed_job(&self) -> bool {
+        let corpus = self.settings_to_found.as_ref().map(|spec| spec.corpus).or(self.config.expected.corpus);
+        let is_doubtful = |it: &Decisions| it.name.is_none() && Some(it.spec.corpus) != corpus;
+        self.config.job.is_some()
+            && !self.council.has_own_record()
+            && self.council.latest().is_some_and(|record| is_doubtful(&record.payload))
+    }
+
+    /// Whether its `--job` lets it hold ballots.
+    pub(crate) fn may_decide(&self) -> bool {
+        !self.awaits_init() && !self.doubts_the_unnamed_job()
+    }
+
     /// Whether all the workers that it was started with are there, and every other master that runs has answered.
     pub(crate) fn hears_all_it_was_given(&self, now: Time) -> bool {
         let given = &self.config.members;
@@ -94,7 +108,7 @@ impl Master {
     }
 
     fn next_motion(&mut self, now: Time) -> Option<(Purpose, Motion)> {
-        if self.awaits_init() {
+        if !self.may_decide() {
             return None;
         }
         let is_settled = self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed);

@@ -92,7 +92,7 @@ impl Council {
     /// A launch settles which run goes on, and the samples of any earlier one serve it just as well.
     fn admits_run(&self, theirs: &RecordLabel) -> bool {
         let Some(ours) = self.records.latest_label() else { return true };
-        let is_settled = self.ledger.record().is_some() || self.config.launch.is_some();
+        let is_settled = self.has_own_record() || self.config.launch.is_some();
         ours.run == theirs.run
             || self.is_launch_pending()
             || is_settled && theirs.job.id == ours.job.id && theirs.number.launch < ours.number.launch
@@ -100,7 +100,7 @@ impl Council {
 
     /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
     fn is_outvoted(&mut self, now: Time, name: &str, run: RunId) -> bool {
-        let Some(ours) = self.latest().map(|it| it.run).filter(|_| self.ledger.record().is_none()) else {
+        let Some(ours) = self.latest().map(|it| it.run).filter(|_| !self.has_own_record()) else {
             return false;
         };
         let others = &mut self.intake.of_other_runs;
@@ -167,7 +167,7 @@ impl Council {
             if ours.run == theirs.run || self.is_launch_pending() {
                 theirs.rank() > ours.rank()
             } else {
-                self.intake.favoured_run == Some(theirs.run) && self.ledger.record().is_none()
+                self.intake.favoured_run == Some(theirs.run) && !self.has_own_record()
             }
         })
     }
@@ -299,8 +299,7 @@ impl Council {
 
     /// Forgets a record that this master has only been shown, once no holder that is connected has that run.
     pub fn forget_unheld_record(&mut self) {
-        let is_held =
-            |run| self.ledger.record().is_some() || self.remotes.values().any(|it| it.has_record_of(run));
+        let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
         if self.latest().is_some_and(|record| !is_held(record.run)) {
             (self.records, self.intake) = Default::default();
             self.start_from_latest(false, false);

@@ -133,6 +133,10 @@ impl Council {
         self.config.launch > self.latest().map(|record| record.payload.roster.launch.id)
     }
 
+    pub fn has_own_record(&self) -> bool {
+        self.ledger.record().is_some()
+    }
+
     pub fn has_etcd(&self) -> bool {
         self.ledger.is_etcd()
     }

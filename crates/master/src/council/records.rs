@@ -14,6 +14,9 @@ use reshuffle_wire::{
 /// A holder that is further behind is sent a whole record.
 const KEPT_FOR_PATCHES: usize = 8;
 
+/// As [`RecordLabel::rank`].
+type Rank = (BallotNumber, bool);
+
 #[derive(Default)]
 pub struct Records {
     /// Of one run, the latest last.
@@ -21,7 +24,7 @@ pub struct Records {
     /// The latest, unless that is this master's own proposal: then the last before it that was not.
     current: Option<(JobRecord, RecordLabel)>,
     /// Nearly all holders need the same patch. By its base, and the rank that it yields.
-    patches: BTreeMap<(Option<BallotNumber>, (BallotNumber, bool)), Arc<Patch>>,
+    patches: BTreeMap<(Option<BallotNumber>, Rank), Arc<Patch>>,
 }
 
 impl Records {

@@ -109,7 +109,7 @@ pub struct Director {
     directory: Directory,
     delivery: Option<Delivery>,
     goals_set: u64,
-has_taken_work_back: bool,
+    has_taken_work_back: bool,
     outage: TotalOutage,
     accounts: Accounts,
 }
@@ -135,7 +135,8 @@ impl Director {
             relay_rates: RelayRates::default(),
             directory: Directory::default(),
             delivery: None,
-            goals_set: 0, has_taken_work_back: false,
+            goals_set: 0,
+            has_taken_work_back: false,
             outage: TotalOutage::default(),
             accounts: Accounts::default(),
         };
@@ -156,9 +157,11 @@ impl Director {
     }
 
     /// Senders whose work was taken back must be told the goal again at once.
-pub fn take_need_for_another_turn(&mut self) -> bool { mem::take(&mut self.has_taken_work_back) }
+    pub fn take_need_for_another_turn(&mut self) -> bool {
+        mem::take(&mut self.has_taken_work_back)
+    }
 
-pub fn set_has_init(&mut self, has_init: bool) {
+    pub fn set_has_init(&mut self, has_init: bool) {
         self.is_log_to_be_saved |= mem::replace(&mut self.log.has_init, has_init) != has_init;
     }
 

@@ -31,7 +31,10 @@ impl Founded {
 impl Director {
     /// Goes on by a record that this master has committed. `by` says who has changed the members, if they differ.
     pub fn take_commit(&mut self, now: Time, record: &JobRecord, by: &str, is_release: bool) {
-        self.job = Some(Founded::of(record));
+        if self.job.replace(Founded::of(record)).is_none() {
+            // The job has just been founded, so these are left from another.
+            (self.log.epochs, self.log.course) = Default::default();
+        }
         self.set_link_for(&record.payload.spec);
         let (old, new) =
             (mem::replace(&mut self.state.roster, record.payload.roster.clone()), &record.payload.roster);

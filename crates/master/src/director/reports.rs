@@ -240,9 +240,12 @@ impl Director {
         }
     }
 
-    pub fn answer_and_close(&mut self, now: Time, link: LinkId, answer: Order, out: &mut Outbox) { self.order(link, answer, out); self.hang_up(now, link, out); }
+    pub fn answer_and_close(&mut self, now: Time, link: LinkId, answer: Order, out: &mut Outbox) {
+        self.order(link, answer, out);
+        self.hang_up(now, link, out);
+    }
 
-pub fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+    pub fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         out.close(link);
         self.forget(now, link);
     }
