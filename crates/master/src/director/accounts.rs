@@ -1,0 +1,102 @@
+//! Every byte that went towards the workers, by the release that it led up to.
+
+use std::collections::BTreeMap;
+
+use reshuffle_wire::{control::Tally, frame::Incarnation, status::EpochFigures};
+
+use crate::Logbook;
+
+#[derive(Default)]
+pub struct Accounts {
+    /// The master's own orders to workers since the last release.
+    pub control_bytes: u64,
+    /// What each worker's process has received from other workers since then.
+    pub peer_bytes: BTreeMap<Incarnation, u64>,
+    /// Relays report running totals, so a new master gets the whole epoch's from those that live.
+    /// A dead relay's stay for as long as this master does.
+    tallies: BTreeMap<(u64, Incarnation), Tally>,
+}
+
+impl Accounts {
+    /// Returns whether the last release had been saved without any count from this relay.
+    pub fn take_tallies(
+        &mut self,
+        relay: Incarnation,
+        tallies: [(u64, Tally); 2],
+        open_serial: u64,
+        log: &mut Logbook,
+    ) -> bool {
+        let mut was_missing = false;
+        for (serial, tally) in tallies {
+            if serial == open_serial {
+                self.keep(serial, relay, tally);
+            } else if let Some(figures) = log.epochs.last_mut().filter(|last| last.serial == serial) {
+                let is_first = self.keep(serial, relay, tally);
+                let (total, saved_bytes) = (self.total(serial), figures.link_bytes);
+                // An earlier master may have counted relays that this one has not heard from.
+                if total.link_bytes.saturating_add(figures.control_bytes) >= saved_bytes {
+                    figures.set_tally(total);
+                }
+                was_missing |= is_first && figures.link_bytes > saved_bytes;
+            }
+        }
+        was_missing
+    }
+
+    /// Returns whether it is this relay's first. One that was sent before a turn may come after it.
+    fn keep(&mut self, serial: u64, relay: Incarnation, tally: Tally) -> bool {
+        let last = self.tallies.get(&(serial, relay));
+        let abandoned_bytes = tally.abandoned_bytes.max(last.map_or(0, |last| last.abandoned_bytes));
+        self.tallies.insert((serial, relay), Tally { abandoned_bytes, ..tally }).is_none()
+    }
+
+    /// The link turns to another epoch. Live relays will say more exactly what was in vain; dead ones cannot.
+    pub fn abandon(&mut self, serial: u64) {
+        for (_, tally) in self.tallies.range_mut((serial, 0)..=(serial, Incarnation::MAX)) {
+            tally.abandoned_bytes = tally.link_bytes;
+        }
+    }
+
+    pub fn total(&self, serial: u64) -> Tally {
+        self.tallies
+            .range((serial, 0)..=(serial, Incarnation::MAX))
+            .fold(Tally::default(), |sum, (_, &tally)| sum.plus(tally))
+    }
+
+    pub fn close(&mut self, figures: &mut EpochFigures) {
+        figures.control_bytes += std::mem::take(&mut self.control_bytes);
+        figures.peer_bytes = std::mem::take(&mut self.peer_bytes).into_values().fold(0, u64::saturating_add);
+        figures.set_tally(self.total(figures.serial));
+        self.tallies.retain(|&(serial, _), _| serial == figures.serial);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONTROL_BYTES: u64 = 2700;
+
+    /// As left by a master that made release 1 when the relays had told it of so many bytes.
+    fn log_with(link_bytes: u64) -> Logbook {
+        let mut figures = EpochFigures { serial: 1, control_bytes: CONTROL_BYTES, ..Default::default() };
+        figures.set_tally(Tally { link_bytes, ..Tally::default() });
+        Logbook { epochs: vec![figures], ..Logbook::default() }
+    }
+
+    /// Whether a new master saves, and the bytes that it shows, after each of two relays reports 500.
+    fn after_two_relays(mut log: Logbook) -> [(bool, u64); 2] {
+        let (mut accounts, tally) = (Accounts::default(), Tally { link_bytes: 500, ..Tally::default() });
+        [1, 2].map(|relay| {
+            let saves = accounts.take_tallies(relay, [(2, Tally::default()), (1, tally)], 2, &mut log);
+            (saves, log.epochs[0].link_bytes - CONTROL_BYTES)
+        })
+    }
+
+    #[test]
+    fn a_new_master_completes_the_last_releases_figures_and_never_lowers_them() {
+        assert_eq!(after_two_relays(log_with(0)), [(true, 500), (true, 1000)]);
+        assert_eq!(after_two_relays(log_with(900)), [(false, 900), (true, 1000)]);
+        assert_eq!(after_two_relays(log_with(1500)), [(false, 1500), (false, 1500)]);
+    }
+}
