@@ -2,25 +2,30 @@
 
 use std::{ffi::OsString, path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
-use reshuffle_plan::JobId;
+use reshuffle_plan::{JobId, Membership};
 use reshuffle_program::{
     corpus::SelectionFlags,
-    flags::{self, DiskFlags, EtcdFlag, JobFlags, MetricsFlag},
+    flags::{self, DiskFlags, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
     security::SecurityFlags,
     units,
 };
 use reshuffle_shell::ledger::etcd::Etcd;
 
-use super::place::PlaceFlags;
+use super::place::{MachineCount, PlaceFlags};
 
 #[derive(clap::Args)]
 #[command(mut_arg("transport", |flag| flag.default_value("peers")))]
+#[command(mut_arg("job", |flag| flag.help(
+    "The job's name. Its folder is DIR/NAME, and a later launch with that name resumes it"
+)))]
 pub struct LaunchFlags {
     /// What to run once this machine's worker is up, such as `torchrun --nproc-per-node 8 train.py`
     #[arg(last = true, required = true, value_name = "COMMAND")]
     pub command: Vec<OsString>,
+    #[command(flatten)]
+    pub job_name: JobNameFlag,
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(long, value_parser = flags::location())]
     pub corpus: Location,
@@ -35,18 +40,22 @@ pub struct LaunchFlags {
     /// At the end, write the page of `reshuffle report` here, on the master's machine
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// If the corpus no longer gives the samples that the job began with, delete that job and train on what is there
+    /// If the corpus or the settings are not those that the job began with, delete that job and begin anew
     // Saves clearing the folders by hand; the gain was not measured. Off, since a file that vanished would
     // delete the job: one went on with 483 of 883 rows. Turn it on when the corpus is meant to have changed.
     // See journal/bug-run-deleted-a-job-unasked.md.
     #[arg(long)]
     pub new_job: bool,
-    /// If an earlier launch of this job still runs on other machines, stop it [default: wait for it to end]
+    /// If an earlier launch of this job still runs, stop it [default: wait for it to end]
     // Saves the wait for an earlier launch; the gain was not measured. Off, since it ends a launch that may
     // be sound, and behind a cut both go on until that heals. Turn it on once you know that the earlier one
     // is dead or unwanted. See journal/bug-an-earlier-launch-went-on.md.
     #[arg(long)]
     pub replace: bool,
+    /// The workers' names, for a job that resumes on machines that are all new [default: as the machines or etcd
+    /// remember; else w0, w1, ...]
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', action = clap::ArgAction::Set, value_parser = flags::node_name)]
+    members: Vec<String>,
     /// How long to wait for the other machines, and for one without which the launch cannot go on
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = units::duration)]
     pub launch_timeout: Duration,
@@ -72,9 +81,9 @@ pub struct LaunchFlags {
     pub interface: Option<String>,
     #[command(flatten)]
     etcd: EtcdFlag,
-    /// The job's name in etcd. Jobs with the same corpus and settings that share an etcd each need their own
+    /// The job's name in etcd [default: that of --job; else one that follows from the corpus and the settings]
     #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
-    pub etcd_job: Option<String>,
+    etcd_job: Option<String>,
     #[command(flatten)]
     metrics: MetricsFlag,
     #[command(flatten)]
@@ -88,16 +97,36 @@ impl LaunchFlags {
         self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
     }
 
-    /// The job's name in etcd and its keys there, if the user has named it. Another job may have had that name.
+    /// `--members`, if it is given.
+    pub fn members(&self, machines: MachineCount) -> Result<Option<Membership>> {
+        let count = self.members.len();
+        ensure!(
+            count == 0 || (machines.min..=machines.max).contains(&count),
+            "--members names {count} workers, and there are {machines} machines; name one for each"
+        );
+        (count > 0).then(|| Membership::new(&self.members).context("--members")).transpose()
+    }
+
+    /// The job's name in etcd, if the user has given it one.
+    pub fn etcd_job(&self) -> Option<&str> {
+        self.etcd_job
+            .as_deref()
+            .or(self.job_name.name().map(|name| name.as_str()))
+            .filter(|_| self.has_etcd())
+    }
+
+    /// That name and the keys under it. Another job may have had the name.
     pub fn named_in_etcd(&self) -> Result<Option<(&str, Etcd)>> {
-        let Some(name) = &self.etcd_job else { return Ok(None) };
-        Ok(Some((name, Etcd::new(self.etcd.urls()?, name).map_err(anyhow::Error::msg)?)))
+        self.etcd_job().map(|name| Ok((name, self.etcd_under(name)?))).transpose()
+    }
+
+    pub fn etcd_under(&self, name: &str) -> Result<Etcd> {
+        Etcd::new(self.etcd.urls()?, name).map_err(anyhow::Error::msg)
     }
 
     /// The job's keys, under whichever name it has.
     pub fn etcd_of(&self, job: JobId) -> Result<Etcd> {
-        let name = self.etcd_job.clone().unwrap_or_else(|| Etcd::default_name(job));
-        Etcd::new(self.etcd.urls()?, &name).map_err(anyhow::Error::msg)
+        self.etcd_under(self.etcd_job().unwrap_or(&Etcd::default_name(job)))
     }
 
     /// The flags that only pass through to a master.

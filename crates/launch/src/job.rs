@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use reshuffle_corpus::Location;
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::corpus::CorpusSpec;
-use reshuffle_wire::status::CorpusPaths;
+use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
 use super::{
     LaunchFlags,
@@ -26,7 +26,20 @@ pub struct Request {
     pub accepts_changes: bool,
 }
 
+impl EarlierJob {
+    /// The job of a record in etcd, which counts for so many machines.
+    pub fn of(record: &Decisions, machines: usize) -> Self {
+        // Without a name, its seed alone would pass it off as this line's.
+        let origin = record.name.is_some().then(|| Origin::of(record));
+        Self { job: Job::of(&record.spec), origin, machines }
+    }
+}
+
 impl Origin {
+    pub fn of(Decisions { name, spec, .. }: &Decisions) -> Self {
+        Self { name: name.clone(), seed: spec.seed, spare: spec.spare, corpus: None, typed: None }
+    }
+
     pub fn corpus_of(paths: &CorpusPaths) -> String {
         format!("{} {}", paths.location, paths.selection)
     }
@@ -47,6 +60,7 @@ impl Request {
     pub fn of(args: &LaunchFlags) -> Self {
         let (job, corpus) = (&args.job, args.selection.of(&args.corpus));
         let origin = Origin {
+            name: args.job_name.name().cloned(),
             seed: job.seed,
             spare: job.spare,
             corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
@@ -61,17 +75,46 @@ impl Request {
         Some([theirs.typed == ours.typed, theirs.corpus == ours.corpus, job.scheme == self.new_scheme])
     }
 
-    /// Whether this may be the line that began that job.
+    /// Whether that job has this line's `--job`.
+    pub fn names(&self, origin: Option<&Origin>) -> bool {
+        self.origin.name.is_some() && origin.is_some_and(|theirs| theirs.name == self.origin.name)
+    }
+
+    /// Whether this line has that job's settings, but for the corpus.
+    pub fn shuffles_as(&self, job: Job, theirs: &Origin) -> bool {
+        (theirs.seed, theirs.spare) == (self.origin.seed, self.origin.spare)
+            && self.scheme.is_none_or(|scheme| scheme == job.scheme)
+    }
+
+    /// Whether this line names that job, or may be the one that began it.
     pub fn is_for(&self, job: Job, origin: Option<&Origin>) -> bool {
         let ours = &self.origin;
-        let is_ours = |Origin { seed, spare, corpus, typed }: &Origin| {
+        let is_ours = |theirs @ Origin { corpus, typed, .. }: &Origin| {
             // Where nothing says what was typed, a link on our path may have led anywhere.
             let may_be_typed_alike =
                 typed.as_ref().map_or(ours.typed != ours.corpus, |_| *typed == ours.typed);
-            (*seed, *spare) == (ours.seed, ours.spare)
+            self.shuffles_as(job, theirs)
                 && (corpus.is_none() || *corpus == ours.corpus || may_be_typed_alike)
         };
-        origin.is_some_and(is_ours) && self.scheme.is_none_or(|scheme| scheme == job.scheme)
+        self.names(origin) || origin.is_some_and(is_ours)
+    }
+
+    /// Fails if most machines hold a job of this name that has other settings, unless the user gives that up.
+    pub fn check_settings(&self, earlier_jobs: &[EarlierJob]) -> Result<()> {
+        let named = earlier_jobs.iter().filter(|it| !self.accepts_changes && self.names(it.origin.as_ref()));
+        let with_origins = named.filter_map(|it| Some((it, it.origin.as_ref()?)));
+        match with_origins.max_by_key(|(it, origin)| (it.machines, !self.shuffles_as(it.job, origin))) {
+            Some((earlier, origin @ Origin { name: Some(name), seed, spare, .. }))
+                if !self.shuffles_as(earlier.job, origin) =>
+            {
+                bail!(
+                    "the job {name} began with --seed {seed} --spare {spare} --scheme {}; give those, or another \
+                     --job, or --new-job to delete it and begin anew",
+                    earlier.job.scheme
+                )
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether nothing that the user has typed gives that job up.
@@ -88,6 +131,7 @@ impl Request {
         earlier_jobs: &[EarlierJob],
         machines: usize,
     ) -> Result<Job> {
+        self.check_settings(earlier_jobs)?;
         let can_resume = |earlier: &EarlierJob| under(Some(earlier.job.scheme)) == earlier.job;
         let mut meant: Vec<_> =
             earlier_jobs.iter().filter(|earlier| self.may_mean(&under, earlier)).collect();
@@ -104,6 +148,7 @@ impl Request {
         let new = under(None);
         let (one, other) = match meant[..] {
             [] => return Ok(new),
+            [only] if self.names(only.origin.as_ref()) => return Ok(only.job),
             // A few machines may hold no more than a trial with other flags, and the rest be new.
             [only] if only.job == new || only.machines >= machines.div_ceil(2) => return Ok(only.job),
             [only] => (only.job.scheme, new.scheme),
@@ -130,7 +175,13 @@ mod tests {
     }
 
     fn origin(corpus: Option<&str>) -> Origin {
-        Origin { seed: 0, spare: 2.0, corpus: corpus.map(Into::into), typed: corpus.map(Into::into) }
+        Origin {
+            name: None,
+            seed: 0,
+            spare: 2.0,
+            corpus: corpus.map(Into::into),
+            typed: corpus.map(Into::into),
+        }
     }
 
     /// On version 1 of the corpus `c`, with four machines, and lookahead by default.

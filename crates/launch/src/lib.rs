@@ -12,7 +12,7 @@
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
-//! | `masters`, `operator` | asking the masters, and adding machines that join later |
+//! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
 //! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
 //!
 //! What a launch means to the job is in the master's own module of that name.
@@ -24,6 +24,7 @@ mod job;
 pub mod keeper;
 mod masters;
 mod meeting;
+mod newcomers;
 mod nodes;
 mod operator;
 mod place;
@@ -45,6 +46,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::Location;
+use reshuffle_plan::Membership;
 use reshuffle_program::{corpus::CorpusSpec, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
@@ -64,6 +66,8 @@ const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 pub struct Launch {
     args: LaunchFlags,
     place: Place,
+    /// `--members`
+    members: Option<Membership>,
     folder: MachineFolder,
     /// The worker's credentials, which every machine has.
     security: Security,
@@ -83,9 +87,10 @@ impl Launch {
         if let Some(dir) = &args.dir {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
-        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), &place)?;
+        let members = args.members(place.machines)?;
+        let folder = MachineFolder::claim(&args, &place)?;
         let security = args.security.load(&[Role::Worker])?;
-        Ok(Self { args, place, folder, security, is_gathering })
+        Ok(Self { args, place, members, folder, security, is_gathering })
     }
 
     /// Returns the command's exit code.
@@ -131,34 +136,25 @@ impl Launch {
         let ours = self.request().origin;
         let is_missing = matches!(&self.args.corpus, Location::Folder(folder) if !folder.exists());
         let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
-        last.and_then(|last| last.origin.clone()).filter(|it| it.typed == ours.typed).unwrap_or(ours)
+        let had = last.and_then(|last| last.origin.as_ref()).filter(|it| it.typed == ours.typed);
+        Origin { corpus: had.unwrap_or(&ours).corpus.clone(), ..ours }
     }
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, follows, handovers, .. } = start.clone();
-        let (rank, origin, evicts) = (self.place.rank, Some(self.origin_of(job)), self.evicts());
+        let Start { launch: id, job, worker, members, masters, follows, .. } = start.clone();
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
-        let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
-        let before = self.folder.last_launch().filter(|last| last.id == id && last.worker == worker);
-        let voted_after = before.map_or(0, |last| last.voted_after);
         LastLaunch {
-            id,
-            job,
-            worker,
-            members,
-            rank,
-            origin,
+            rank: self.place.rank,
+            origin: Some(self.origin_of(job)),
             masters,
             began_beside_another: self.folder.is_beside_another(start),
-            was_head: start.is_head,
-            evicts,
-            may_go_on,
-            has_etcd,
-            etcd_job: self.args.etcd_job.clone(),
+            came_late: start.is_late(),
+            may_go_on: self.evicts() && !has_the_only_master,
+            has_etcd: self.args.has_etcd(),
+            etcd_job: self.args.etcd_job().map(str::to_owned),
             follows,
-            handovers,
-            voted_after,
+            ..LastLaunch::new(id, job, worker, members)
         }
     }
 

@@ -9,7 +9,7 @@ use reshuffle_shell::{
     security::{Security, SecurityError},
 };
 use reshuffle_wire::{
-    control::{LaunchId, Order, ToMaster},
+    control::{JoiningId, LaunchId, Order, ToMaster},
     status::LaunchReport,
 };
 
@@ -41,19 +41,28 @@ impl Reply {
     }
 }
 
-/// Asks each master about a job's launch, in the name of a worker's machine.
+/// What the `run` of a worker's machine tells the masters as it asks.
+#[derive(Default)]
+pub struct Asker {
+    pub worker: String,
+    pub joining: Option<JoiningId>,
+    pub has_ended: bool,
+}
+
+/// Asks each master about a job's launch.
 pub fn call(
     masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
-    worker: &str,
-    has_ended: bool,
+    Asker { worker, joining, has_ended }: Asker,
     security: &Security,
 ) -> Vec<Reply> {
-    let request = ToMaster::AskLaunch { launch, worker: worker.into(), has_ended };
+    let request = ToMaster::AskLaunch { launch, worker, joining, has_ended };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
     let replies = answers.into_iter().map(|answer| match answer {
-        Ok(Order::Launch(report)) if (report.job, report.launch) == (job, launch) => Reply::Report(report),
+        Ok(Order::Launch(report)) if report.launch == launch && report.job.is_none_or(|it| it == job) => {
+            Reply::Report(report)
+        }
         Ok(Order::Launch(_)) => Reply::Gone,
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reply::Gone,
         Err(error) if error.kind() == ErrorKind::WouldBlock => Reply::Mute,
@@ -73,14 +82,32 @@ impl LastLaunch {
         self.masters.iter().map(SocketAddr::to_string).collect()
     }
 
+    /// This machine, with nothing to tell.
+    pub fn asker(&self) -> Asker {
+        Asker { worker: self.worker.clone(), ..Asker::default() }
+    }
+
     /// The reports of those that answer.
-    pub fn ask_masters(&self, security: &Security, has_ended: bool) -> Vec<LaunchReport> {
-        self.call_masters(security, has_ended).iter().filter_map(Reply::report).cloned().collect()
+    pub fn ask_masters(&self, security: &Security, asker: Asker) -> Vec<LaunchReport> {
+        self.call_masters(security, asker).iter().filter_map(Reply::report).cloned().collect()
     }
 
     /// One reply for each master.
-    pub fn call_masters(&self, security: &Security, has_ended: bool) -> Vec<Reply> {
-        call(&self.masters, (self.job.id, self.id), &self.worker, has_ended, security)
+    pub fn call_masters(&self, security: &Security, asker: Asker) -> Vec<Reply> {
+        call(&self.masters, (self.job.id, self.id), asker, security)
+    }
+
+    /// Tells the others that the masters with these numbers are gone for good, which takes the operator's credentials.
+    pub fn excuse_masters(&self, security: &Security, lost: &[usize]) {
+        let addresses = |is_lost: bool| {
+            let numbered = self.master_addresses().into_iter().enumerate();
+            numbered
+                .filter(|(number, _)| lost.contains(number) == is_lost)
+                .map(|(_, it)| it)
+                .collect::<Vec<_>>()
+        };
+        let request = ToMaster::ExcuseLedgers { launch: self.id, masters: addresses(true) };
+        operator::ask_all(&addresses(false), &request, security, ASK_WITHIN);
     }
 
     /// Has the launch end itself, which takes the operator's credentials.

@@ -139,8 +139,8 @@ impl Launch {
             last: self.folder.last_launch().cloned(),
             answers_for_last: self.launch_to_rule_out().is_some(),
             disk: self.args.disk.limit(),
-            standing: self.folder.standing(),
-            rivals: self.folder.rivals.clone(),
+            vote: self.folder.vote(),
+            rivals: self.folder.rivals(),
             released: self.folder.released(),
         })
     }
@@ -153,7 +153,9 @@ impl Launch {
             masters: args.masters.into(),
             senders: args.senders.into(),
             relays: if args.job.transport == Transport::Relay { args.relays.into() } else { 0 },
-            job: [corpus, self.corpus().selection.to_args(), args.job.to_args()].concat(),
+            members: self.members.clone(),
+            job: [args.job_name.to_args(), corpus, self.corpus().selection.to_args(), args.job.to_args()]
+                .concat(),
         }
     }
 

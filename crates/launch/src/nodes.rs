@@ -56,6 +56,7 @@ impl Nodes {
                 name.clone(),
             ];
             argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
+            argv.extend(launch.args.job_name.to_args());
             argv.extend(launch.args.security.to_args(role)?);
             let entry = NodeEntry {
                 role: role.name(),

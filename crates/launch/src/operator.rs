@@ -2,7 +2,6 @@
 //! It has a thread of its own, since a master may be slow to answer.
 
 use std::{
-    collections::BTreeSet,
     sync::{
         Arc, Mutex,
         mpsc::{self, Receiver},
@@ -17,13 +16,13 @@ use reshuffle_shell::{ledger::etcd::Etcd, operator, security::Security};
 use reshuffle_wire::{
     access::Role,
     control::ToMaster,
-    status::{LaunchReport, Presence, Status},
+    status::{LaunchReport, Status},
 };
 
 use super::{
     Launch,
-    masters::ASK_WITHIN,
-    place::MachineCount,
+    masters::{ASK_WITHIN, Asker},
+    newcomers::Newcomers,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
 
@@ -64,7 +63,7 @@ impl Lookout {
         let mut operator =
             start.roles.has(NodeKind::Master).then(|| Operator::new(launch, start)).transpose()?;
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
-        let situation = shared.clone();
+        let (situation, joining) = (shared.clone(), start.joining);
         thread::spawn(move || {
             let (mut pause, mut has_told_of_end) = (FIRST_PAUSE, false);
             for turn in 0.. {
@@ -79,9 +78,10 @@ impl Lookout {
                     continue;
                 }
                 has_told_of_end = now.has_ended;
+                let asker = Asker { joining, has_ended: now.has_ended, ..record.asker() };
                 let look = Look {
                     has_told_of_end,
-                    reports: record.ask_masters(&security, now.has_ended),
+                    reports: record.ask_masters(&security, asker),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
                 if send.send(look).is_err() {
@@ -102,17 +102,11 @@ impl Lookout {
 pub struct Operator {
     launch: LastLaunch,
     security: Security,
-    count: MachineCount,
     /// Until it has been told where the launch's masters are.
     etcd: Option<Etcd>,
-    /// The incarnations of the machines that came later and have been made members, or removed since.
-    added: BTreeSet<u64>,
-    /// The machines that were joining at the last look.
-    joining: BTreeSet<u64>,
-    /// The machines that were joining while the job had their names, as members or as evicted.
-    named: BTreeSet<u64>,
-    /// Those whose joining has yet to be confirmed, though the master may list them.
-    unconfirmed: Vec<String>,
+    newcomers: Newcomers,
+    /// The masters have been told of one that is lost, and so must hear if it is back.
+    has_excused: bool,
 }
 
 impl Operator {
@@ -124,62 +118,24 @@ impl Operator {
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
         let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;
-        let (added, joining, named, unconfirmed) = Default::default();
-        let count = launch.place.machines;
-        Ok(Self { launch: record, security, count, etcd, added, joining, named, unconfirmed })
+        let newcomers = Newcomers::new(launch.place.machines);
+        Ok(Self { launch: record, security, etcd, newcomers, has_excused: false })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
+        self.has_excused |= !roll.lost_masters.is_empty();
+        if self.has_excused {
+            self.launch.excuse_masters(&self.security, &roll.lost_masters);
+        }
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
         self.etcd.take_if(|etcd| etcd.note_masters(self.launch.id, &self.launch.masters).is_ok());
-        let mut add = self.newcomers(&status, roll);
-        let is_live =
-            |name: &String| status.workers.iter().any(|it| it.name == *name && it.presence == Presence::Live);
-        add.extend(self.unconfirmed.drain(..).filter(is_live));
-        add.sort();
-        add.dedup();
-        if add.is_empty() {
-            return Some(status);
+        if let Some(request) = self.newcomers.request(&status, roll)
+            && let Some(changed) = self.launch.ask_leader(&self.security, &request)
+        {
+            self.newcomers.note_committed(&request);
+            return Some(changed);
         }
-        let request = ToMaster::TakeIn { names: add.clone() };
-        let changed = self.launch.ask_leader(&self.security, &request);
-        if changed.is_some() {
-            let joined = roll.joined.iter().filter(|(_, name)| add.contains(name));
-            self.added.extend(joined.map(|(incarnation, _)| incarnation));
-        } else {
-            self.unconfirmed = add;
-        }
-        Some(changed.unwrap_or(status))
-    }
-
-    /// Each machine that has joined, once. And where the launcher takes a machine back that was evicted, so does the job.
-    fn newcomers(&mut self, status: &Status, roll: &Roll) -> Vec<String> {
-        let live = status.workers.iter().filter(|worker| worker.presence == Presence::Live);
-        let live: BTreeSet<_> = live.map(|worker| &worker.name).collect();
-        let is_seated = |name: &String| status.members.contains(name) && live.contains(name);
-        self.added.extend(
-            roll.joined.iter().filter(|(_, name)| is_seated(name)).map(|(incarnation, _)| incarnation),
-        );
-        // Only an operator takes a name off both lists. The master cannot know a worker that has yet to call it.
-        for (incarnation, name) in &roll.joined {
-            if status.members.contains(name) || status.evicted.contains(name) {
-                self.named.insert(*incarnation);
-            } else if self.named.contains(incarnation) {
-                self.added.insert(*incarnation);
-            }
-        }
-
-        // A `run` that wakes reads the rolls that it has missed, so one look may catch an old one.
-        let before = std::mem::replace(&mut self.joining, roll.joined.iter().map(|it| it.0).collect());
-        let joined = roll.joined.iter().filter(|(it, _)| before.contains(it) && !self.added.contains(it));
-        let evicted = status.evicted.iter().filter(|_| !self.count.is_fixed());
-        let wanted: BTreeSet<_> = joined.map(|(_, name)| name).chain(evicted).collect();
-        let is_due = |name: &&String| {
-            live.contains(name) && !status.members.contains(name) && !roll.ended.contains(name)
-        };
-        // The head needs only a worker's credentials, so it is held to what this machine's launcher allows.
-        let room = self.count.max.saturating_sub(status.members.names().len());
-        wanted.into_iter().filter(is_due).take(room).cloned().collect()
+        Some(status)
     }
 }
 

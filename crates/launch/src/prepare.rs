@@ -21,10 +21,7 @@ use reshuffle_program::{
     units::show_bytes,
 };
 use reshuffle_shell::ledger::etcd::Etcd;
-use reshuffle_wire::{
-    access::Role,
-    control::{JobState, LaunchId},
-};
+use reshuffle_wire::{access::Role, record::Decisions};
 
 use super::{
     Launch,
@@ -43,7 +40,7 @@ use super::{
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
 /// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
-const MAX_LEAD_MS: LaunchId = 365 * 24 * 3600 * 1000;
+const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
 
 /// What this machine has worked out for itself.
 #[derive(Default)]
@@ -74,32 +71,36 @@ impl Launch {
     pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<(Start, Option<Manifest>)> {
         let mut found = Findings::default();
         let mut start = self.await_the_others(meeting, &mut found)?;
-        let offered = start.roles.0.pop_if(|(kind, _)| start.is_late && *kind == NodeKind::Master);
+        let offered = start.roles.0.pop_if(|(kind, _)| start.is_late() && *kind == NodeKind::Master);
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
+            if start.is_late() {
+                found.earlier.set_may_go_on(last.may_go_on && !start.follows.contains(&last.id));
+            }
             self.wait_while(&mut meeting.attendee, last, || found.earlier.objection(self, last))?;
         }
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
-                    .free_name(name, &etcd, start.job, &mut found.earlier)
+                    .free_name(name, &etcd, start.job, &mut found)
                     .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
         }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
-            let is_heard = || record.ask_masters(&self.security, false).iter().any(|it| !it.is_worker_silent);
+            let is_heard =
+                || record.ask_masters(&self.security, record.asker()).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
         let is_in_the_way = self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master);
         if is_in_the_way || offered.is_some() {
             let awaited = format!("a master to answer, at {}", start.master_list());
             let unproved =
-                || Ok(record.ask_masters(&self.security, false).is_empty().then(|| awaited.clone()));
+                || Ok(record.ask_masters(&self.security, record.asker()).is_empty().then(|| awaited.clone()));
             self.wait_while(&mut meeting.attendee, &record, unproved)?;
         }
         if let Some((_, number)) = offered {
@@ -136,23 +137,33 @@ impl Launch {
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
-    /// there too, if this machine knows that its launch is over.
+    /// there too, if this machine knows that its launch is over, and so does one that `--new-job` gives up.
     fn free_name(
         &self,
         name: &str,
         etcd: &Etcd,
         job: Job,
-        earlier: &mut Earlier,
+        found: &mut Findings,
     ) -> Result<Option<String>, String> {
-        let other = etcd.record()?.map(|record| record.state).filter(|state| state.spec.id() != job.id);
+        let other = decisions_in(etcd)?.filter(|state| state.spec.id() != job.id);
         let Some(other) = other else { return Ok(None) };
         let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
         let has_ended_here = |last: &LastLaunch| {
             last.job.id == other.spec.id()
                 && (last.id == writer || last.follows.contains(&writer))
-                && earlier.is_over(self, last, has_leader)
+                && found.earlier.is_over(self, last, has_leader)
         };
-        let is_free = self.folder.last_launch().is_some_and(has_ended_here) && etcd.delete_record()?;
+        let has_ended = self.folder.last_launch().is_some_and(has_ended_here);
+        let is_given_up =
+            self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name();
+        let launch = Some((other.spec.id(), writer));
+        if is_given_up
+            && !has_ended
+            && let Some(line) = found.stranger.objection(self, etcd, launch, |_| true)?
+        {
+            return Ok(Some(line));
+        }
+        let is_free = (has_ended || is_given_up) && etcd.delete_record()?;
         Ok((!is_free).then(|| {
             format!(
                 "--etcd-job {name} to be free, which another job has; give another name, or once that job is over \
@@ -177,7 +188,7 @@ impl Launch {
                     (awaited, to_prepare) = (Some(line + self.note_on_loopback(meeting)), None)
                 }
                 Some(FromHead::Prepare(preparation)) => {
-                    found.earlier.set_outlook(preparation.outlook);
+                    found.earlier.set_may_go_on(preparation.last_may_go_on);
                     to_prepare = Some(preparation);
                 }
                 Some(_) => {}
@@ -243,6 +254,7 @@ impl Launch {
         if found.manifest.is_none() && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
             let earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
+            request.check_settings(&earlier_jobs)?;
             let index = move || launch.index(&roles, &earlier_jobs);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
         }
@@ -252,20 +264,13 @@ impl Launch {
         let Some(manifest) = &found.manifest else { return Ok(Progress::Indexing) };
         let mut earlier_jobs = earlier_jobs.clone();
         earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
-        let under = |recorded| {
-            let spec = self.args.job.resuming(recorded).spec(manifest);
-            Job { id: spec.id(), scheme: spec.scheme }
-        };
+        let under = |recorded| Job::of(&self.args.job.resuming(recorded).spec(manifest));
         // New machines remember no scheme, and the default may have changed with the transport.
         if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
             && let Some((_, etcd)) = self.args.named_in_etcd()?
         {
-            match etcd.at_any_member(Etcd::record) {
-                Ok(record) => earlier_jobs.extend(record.map(|record| EarlierJob {
-                    job: Job { id: record.state.spec.id(), scheme: record.state.spec.scheme },
-                    origin: None,
-                    machines: *machines,
-                })),
+            match decisions_in(&etcd) {
+                Ok(record) => earlier_jobs.extend(record.map(|record| EarlierJob::of(&record, *machines))),
                 Err(line) if roles.has_first_master() => {
                     return Ok(Progress::Awaits(format!("etcd; {line}")));
                 }
@@ -302,9 +307,14 @@ impl Launch {
             let etcd = self.args.etcd_of(job.id)?;
             let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
             let stranger = std::mem::take(&mut found.stranger);
-            let objection = etcd.at_any_member(Etcd::record).and_then(|record| {
-                let state = record.map(|it| it.state).filter(|state| state.spec.id() == job.id);
-                recorded = state.as_ref().and_then(|state| Recorded::of(state, *machines));
+            let unnamed = self.args.etcd_under(&Etcd::default_name(job.id))?;
+            let objection = decisions_in(&etcd).and_then(|record| {
+                let is_first = record.is_none() && self.args.job_name.name().is_some();
+                let state = record.filter(|state| state.spec.id() == job.id);
+                let before_its_name =
+                    if is_first { decisions_in(&unnamed).unwrap_or_default() } else { None };
+                recorded =
+                    state.as_ref().or(before_its_name.as_ref()).and_then(|it| Recorded::of(it, *machines));
                 // While etcd is away every job loses its leader, so what was seen before an outage does not count.
                 found.stranger = stranger;
                 found.stranger.objection(
@@ -380,9 +390,9 @@ impl Launch {
 
         let last_id =
             self.folder.last_launch().filter(|last| last.job.id == start.job.id).map(|last| last.id);
-        let clock = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as LaunchId;
+        let clock = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         ensure!(
-            is_head || start.launch <= clock.max(last_id.unwrap_or(0)).saturating_add(MAX_LEAD_MS),
+            is_head || start.launch.0 <= clock.max(last_id.unwrap_or_default().0).saturating_add(MAX_LEAD_MS),
             "the head's clock is over a year ahead of this machine's; set the clocks"
         );
         ensure!(
@@ -425,7 +435,7 @@ impl Launch {
                 &IndexOptions { refresh: true, ..corpus.index_options() },
             )?
         } else {
-            indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
+            indexing::index_after(&self.folder.last_manifest(), &corpus, &path).or_else(|error| match error {
                 CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
                     format!(
                         "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
@@ -463,7 +473,7 @@ impl Launch {
         let mut jobs = earlier_jobs.to_vec();
         jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
         if let Some(cached) = &cached {
-            let matters = jobs.is_empty() && self.args.etcd_job.is_some();
+            let matters = jobs.is_empty() && self.args.etcd_job().is_some();
             jobs.extend(self.job_in_etcd(cached, || matters)?);
             jobs.retain(|it| !self.resumes(it, cached));
         }
@@ -543,19 +553,15 @@ impl Launch {
         }
         let etcd = self.args.etcd_of(self.args.job.spec(manifest).id())?;
         let (matters, mut wait) = (LazyCell::new(matters), Wait::new(self.args.launch_timeout));
-        let spec = loop {
-            match etcd.at_any_member(Etcd::record) {
-                Ok(record) => break record.map(|it| it.state.spec),
+        let record = loop {
+            match decisions_in(&etcd) {
+                Ok(record) => break record,
                 Err(line) if *matters => wait.go_on(&format!("etcd; {line}"))?,
                 Err(_) => break None,
             }
             thread::sleep(ASK_AGAIN_AFTER);
         };
-        Ok(spec.map(|it| EarlierJob {
-            job: Job { id: it.id(), scheme: it.scheme },
-            origin: None,
-            machines: 0,
-        }))
+        Ok(record.map(|record| EarlierJob::of(&record, 0)))
     }
 
     fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
@@ -571,8 +577,12 @@ impl Launch {
     }
 }
 
+fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
+    Ok(etcd.at_any_member(Etcd::record)?.and_then(|saved| Some(saved.holder.record()?.payload.clone())))
+}
+
 impl Recorded {
-    fn of(state: &JobState, machines: usize) -> Option<Self> {
+    fn of(state: &Decisions, machines: usize) -> Option<Self> {
         let released = state.release.as_ref().map(|release| &release.members);
         let members =
             released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;

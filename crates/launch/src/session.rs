@@ -1,8 +1,7 @@
 //! The time for which this machine's nodes run: with the command, and then for the other machines' sake.
 
 use std::{
-    cmp::max_by_key,
-    env, io,
+    env,
     path::Path,
     sync::atomic::Ordering,
     time::{Duration, Instant},
@@ -24,7 +23,7 @@ use super::{
     operator::{Look, Lookout, Situation},
     rendezvous::{
         Attendee,
-        protocol::{FromHead, LastLaunch, Stage, Start},
+        protocol::{FromHead, LastLaunch, NodeKind, Stage, Start},
     },
     stall::Stalls,
     wait::Wait,
@@ -55,8 +54,6 @@ pub struct Session<'a> {
     others_ran_at: Time,
     have_all_ended: bool,
     has_told_of_end: bool,
-    /// A master has given this machine's worker the vote.
-    has_voted: bool,
     /// The latest from a master that led. The others' machines may have left by the time of the report.
     status: Option<Status>,
 }
@@ -68,6 +65,7 @@ impl<'a> Session<'a> {
         attendee: &'a mut Attendee,
         signals: &'a mut Signals,
     ) -> Result<Self> {
+        attendee.report(Stage::Started { has_master: start.roles.has(NodeKind::Master) });
         let place = match start.members.count() {
             1 => format!("{}, the only worker", start.worker),
             workers => format!("{} of {workers} workers", start.worker),
@@ -93,7 +91,6 @@ impl<'a> Session<'a> {
             others_ran_at: Time::ZERO,
             have_all_ended: false,
             has_told_of_end: false,
-            has_voted: false,
             status: None,
         })
     }
@@ -190,8 +187,7 @@ impl<'a> Session<'a> {
             _ => {}
         }
         self.situation.roll.clone_from(self.attendee.roll());
-        // A disk that refuses these is the nodes' to report.
-        _ = self.record_handovers();
+        // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
         self.nodes.keep_running()?;
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
@@ -201,22 +197,9 @@ impl<'a> Session<'a> {
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
-    /// Keeps in the folder what a later launch needs to know whose vote this machine takes with it.
-    fn record_handovers(&mut self) -> io::Result<()> {
-        let handovers = max_by_key(&self.situation.roll.handovers, &self.record.handovers, |it| it.len());
-        let voted_after = if self.has_voted { self.start.handovers.len() } else { self.record.voted_after };
-        if (handovers.len(), voted_after) != (self.record.handovers.len(), self.record.voted_after) {
-            let record = LastLaunch { handovers: handovers.clone(), voted_after, ..self.record.clone() };
-            self.launch.folder.record(&record)?;
-            self.record = record;
-        }
-        Ok(())
-    }
-
     fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
-        self.has_voted |= reports.iter().any(|report| report.has_vote);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
         let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);

@@ -101,6 +101,8 @@ pub struct Place {
     /// Absent if the launcher hands out ranks only later. Then the head is the machine that has its address.
     pub rank: Option<u32>,
     pub head: String,
+    /// This line's number among the copies that the launcher has started on this host.
+    pub local_rank: u32,
     /// For a wait on the other machines: what the number of machines was taken from.
     pub note_on_count: String,
     /// For a wait on the head: that nothing has named it, if so.
@@ -167,6 +169,7 @@ impl Place {
             machines: MachineCount::ONE,
             rank: Some(0),
             head: flags.head.clone().unwrap_or_else(|| "127.0.0.1".into()),
+            local_rank: tasks.local_rank.map_or(0, |told| told.value),
             note_on_count: String::new(),
             note_on_head: "",
             master_port: flags.port.unwrap_or_else(|| master_port_beside(torch_port)),

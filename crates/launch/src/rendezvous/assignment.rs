@@ -10,12 +10,8 @@ use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::control::LaunchId;
 
 use super::protocol::{
-    Arrival, EarlierJob, LastLaunch, NodeKind, Outlook, Recorded, Released, Rival, Roles, Settings,
+    Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
-
-const CLOCKS_AGREE_WITHIN_MS: LaunchId = 24 * 3600 * 1000;
-/// A command that fails at once can be launched hundreds of times in a night.
-const REMEMBERED_LAUNCHES: usize = 1024;
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking.
 pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, String> {
@@ -91,14 +87,16 @@ impl<'a> Remembered<'a> {
 ///
 /// A machine keeps the name that it has had in this job, since its disk holds that worker's samples. Any other
 /// takes the name of a machine that is missing, if there is one, which leaves the membership as it was. What etcd has
-/// `recorded` counts if none of the machines was in that launch, or in a later one.
+/// `recorded` counts if none of the machines was in that launch, or in a later one. `--members` overrules both.
 pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> Result<Vec<String>, String> {
     let remembered = Remembered::by(machines, job);
-    let resumed = match recorded.filter(|it| remembered.iter().flatten().all(|own| own.launch < it.launch)) {
-        Some(Recorded { launch, members }) => {
-            Some(Remembered { launch: *launch, latest: members, first: members })
-        }
-        None => launch_to_resume(machines, &remembered)?,
+    let told = |launch, members| Remembered { launch, latest: members, first: members };
+    let given = machines[0].settings.members.as_ref();
+    let recorded = recorded.filter(|it| remembered.iter().flatten().all(|own| own.launch < it.launch));
+    let resumed = match (given, recorded) {
+        (Some(members), _) => Some(told(LaunchId::default(), members)),
+        (None, Some(Recorded { launch, members })) => Some(told(*launch, members)),
+        (None, None) => launch_to_resume(machines, &remembered)?,
     };
     let is_survivor = |at: usize, last: &LastLaunch| {
         let is_resumed = |own: Remembered| resumed.is_some_and(|resumed| resumed.latest == own.latest);
@@ -132,7 +130,7 @@ pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> 
         machines.iter().zip(&remembered).filter(remembers).count()
     };
     // If no machine remembers it, etcd has settled that.
-    let to_beat = resumed.map(|it| votes_for(it.latest)).filter(|&votes| votes > 0);
+    let to_beat = resumed.map(|it| votes_for(it.latest)).filter(|&votes| votes > 0 && given.is_none());
     for machine in machines.iter().filter(|it| it.last_launch_of(job).is_some()) {
         for Rival { folders: [own, other], members } in &machine.rivals {
             let has_other_slices =
@@ -140,7 +138,7 @@ pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> 
             if has_other_slices && to_beat.is_some_and(|votes| votes_for(members) >= votes) {
                 return Err(format!(
                     "on {}, {own} and {other} hold separate launches of this job, whose slices differ; on each \
-                     machine, delete the one that you are not resuming",
+                     machine, delete the one that you are not resuming, and give each job a --job",
                     machine.host
                 ));
             }
@@ -172,67 +170,10 @@ fn launch_to_resume<'a>(
     {
         Some((_, _, other_host)) => Err(format!(
             "{host} and {other_host} remember different launches of this job, whose slices differ; \
-             empty the --dir of whichever was not in the launch that you are resuming"
+             empty the --dir of whichever was not in the launch that you are resuming, or give --members"
         )),
         None => Ok(Some(best)),
     }
-}
-
-/// An id for a launch, which is later than those of the job that the machines remember. The clock orders it after
-/// those that none of them was in.
-pub fn launch_id(machines: &[&Arrival], job: JobId, clock: LaunchId) -> LaunchId {
-    let id_of = |machine: &&Arrival| Some(machine.last_launch_of(job)?.id);
-    let mut known: Vec<_> = machines.iter().filter_map(id_of).collect();
-    known.sort_unstable_by_key(|&id| Reverse(id));
-    // On the word of one other machine alone, ids could be driven to where no later launch can follow.
-    let vouched = [Some(clock), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
-    let believed = known.into_iter().find(|&id| id <= vouched.unwrap_or(clock) + CLOCKS_AGREE_WITHIN_MS);
-    clock.max(believed.unwrap_or(0) + 1)
-}
-
-/// Whether each launch that these machines remember may go on without them.
-///
-/// Each release takes more than half of the members of the one before. So a launch is ruled out if half of those are
-/// here, and half of those whom the next release would be for, by the latest record that any of them has.
-///
-/// A member is here only if the folder that has its vote is, and stays: the new launch takes effect with all of
-/// `machines` or not at all. One that has merely called may go back.
-pub fn outlooks(machines: &[&Arrival]) -> BTreeMap<LaunchId, Outlook> {
-    let mut launches = BTreeMap::<_, Vec<_>>::new();
-    for (machine, last) in machines.iter().filter_map(|it| Some((it, it.last.as_ref()?))) {
-        launches.entry(last.id).or_default().push((last, *machine));
-    }
-    let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
-    let outlook_of = |id, here: &[(&LastLaunch, &Arrival)]| {
-        let handovers = here.iter().map(|(last, _)| &last.handovers[..]).max_by_key(|it| it.len());
-        let voters = here.iter().filter(|(_, machine)| machine.has_its_vote(handovers.unwrap_or_default()));
-        let names: BTreeSet<_> = voters.map(|(last, _)| &last.worker).collect();
-        let is_half_here = |voters: &Membership| {
-            voters.names().iter().filter(|name| names.contains(name)).count() * 2 >= voters.names().len()
-        };
-        let lacks_a_majority =
-            match here.iter().filter_map(|it| it.1.standing.as_ref()).max_by_key(|it| it.progress) {
-                Some(latest) => latest.electorates.iter().all(is_half_here),
-                None => is_half_here(&here[0].0.members),
-            };
-        if here.iter().any(|(last, _)| !last.may_go_on) || followed.contains(&id) {
-            Outlook::Settled
-        } else if !lacks_a_majority {
-            Outlook::MayGoOn
-        } else if here.iter().any(|(last, _)| last.was_head) {
-            Outlook::Headless
-        } else {
-            Outlook::NeedsNewcomers
-        }
-    };
-    launches.iter().map(|(&id, here)| (id, outlook_of(id, here))).collect()
-}
-
-/// The launches of the job that these machines have ruled out, now or before.
-pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
-    let remembered = machines.iter().filter_map(|machine| machine.last_launch_of(job));
-    let ids: BTreeSet<_> = remembered.flat_map(|last| last.follows.iter().chain([&last.id])).collect();
-    ids.into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
 }
 
 /// The jobs that the machines' folders hold, each once for every line that they remember of it. A machine that was
@@ -267,15 +208,5 @@ pub fn name_candidates(members: Option<&Membership>) -> impl Iterator<Item = Str
 impl Arrival {
     pub fn last_launch_of(&self, job: JobId) -> Option<&LastLaunch> {
         self.last.as_ref().filter(|last| last.job.id == job)
-    }
-
-    /// Whether no other folder can have the vote of its worker in its last launch, after these handovers. Until a
-    /// successor has been given that, the machine whose place it took may be voting behind a cut.
-    pub fn has_its_vote(&self, handovers: &[String]) -> bool {
-        self.last.as_ref().is_some_and(|last| {
-            // A master speaks of a name. Only the worker's own record shows that it was the one to bear it.
-            let voted_after = if self.standing.is_some() { last.voted_after } else { 0 };
-            !handovers.iter().skip(voted_after).any(|name| *name == last.worker)
-        })
     }
 }

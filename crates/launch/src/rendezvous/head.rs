@@ -9,10 +9,7 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
 use reshuffle_plan::Membership;
-use reshuffle_wire::{
-    control::LaunchId,
-    message::{self, DecodeError},
-};
+use reshuffle_wire::message::{self, DecodeError};
 
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
@@ -20,6 +17,7 @@ use super::{
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Patience, Running},
+    succession,
 };
 use crate::place::JobMarks;
 
@@ -114,9 +112,11 @@ impl Head {
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {
-        let describe = |Settings { machines, masters, senders, relays, job }: &Settings| {
+        let describe = |Settings { machines, masters, senders, relays, members, job }: &Settings| {
+            let members =
+                members.as_ref().map_or(String::new(), |it| format!(" --members {}", it.names().join(",")));
             let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
-            format!("--machines {machines} {} {nodes}", job.join(" "))
+            format!("--machines {machines} {} {nodes}{members}", job.join(" "))
         };
         format!(
             "a head with this machine's settings, `{}`; it has `{}`",
@@ -146,13 +146,16 @@ impl Head {
             return Ok(None);
         }
 
-        let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
+        let as_they_came: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
+        let counted = succession::without_strangers(&as_they_came);
+        let arrivals: Vec<_> = counted.iter().map(|arrival| &**arrival).collect();
         let roles = assignment::roles(&arrivals, &self.settings)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
-        let outlooks = assignment::outlooks(&arrivals);
+        let may_go_on = succession::launches_that_may_go_on(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
-            let outlook = caller.arrival.last.as_ref().map(|last| outlooks[&last.id]).unwrap_or_default();
+            let last_may_go_on =
+                caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
@@ -169,12 +172,12 @@ impl Head {
                     round,
                     disks,
                     known_launches,
-                    outlook,
+                    last_may_go_on,
                 }),
             ));
         }
         let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
-        let participants = participants(now, &machines, roles, job)?;
+        let participants = participants(now, &machines, &arrivals, roles, job)?;
         Ok(Some(Running::new(self.own, self.settings.machines, self.patience, participants)))
     }
 
@@ -235,19 +238,19 @@ fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Re
 fn participants(
     now: Time,
     machines: &[(LinkId, &Caller)],
+    arrivals: &[&Arrival],
     roles: Vec<Roles>,
     job: Job,
 ) -> Result<Vec<Participant>, String> {
-    let arrivals: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
     let has_first_master = roles.iter().position(Roles::has_first_master);
     let recorded = has_first_master.and_then(|at| match &machines[at].1.stage {
         Stage::Prepared { recorded, .. } => recorded.as_ref(),
         _ => None,
     });
-    let names = assignment::names(&arrivals, job.id, recorded)?;
+    let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
-    let launch = assignment::launch_id(&arrivals, job.id, now.as_millis() as LaunchId);
-    let (head, follows) = (arrivals[0].incarnation, assignment::launches_followed(&arrivals, job.id));
+    let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
+    let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id));
 
     // Many machines know their own name as a loopback address.
     let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
@@ -265,7 +268,7 @@ fn participants(
         (masters.collect(), !(1..machines.len()).any(|at| has_master(&at)));
     let beside_masters: Vec<_> = (0..machines.len()).filter(has_master).map(|at| names[at].clone()).collect();
 
-    let each = arrivals.into_iter().zip(names).zip(addresses).zip(roles);
+    let each = arrivals.iter().zip(names).zip(addresses).zip(roles);
     let participants = each.enumerate().map(|(rank, (((arrival, worker), address), roles))| {
         let (members, masters, follows) = (members.clone(), masters.clone(), follows.clone());
         let start = Start {
@@ -277,14 +280,13 @@ fn participants(
             needs_the_head,
             head,
             follows,
-            handovers: Vec::new(),
             machines: machines.len(),
             rank,
             worker,
             address,
             roles,
             is_head: arrival.incarnation == head,
-            is_late: false,
+            joining: None,
             succeeds_another: false,
         };
         Participant::new(now, arrival, start)

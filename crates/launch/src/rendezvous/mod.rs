@@ -8,7 +8,8 @@
 //! | `protocol` | the messages |
 //! | `attendee` | a machine's link to the head |
 //! | `head`, `caller` | gathering the machines until the launch can start |
-//! | `assignment` | which machine gets which worker's name and which other nodes, and the launch's id |
+//! | `assignment` | which machine gets which worker's name and which other nodes |
+//! | `succession` | the launch's id, and which earlier launches may go on beside it |
 //! | `running` | machines that come or go after the start, and when the launch is over |
 //! | `awake` | how much time has passed while this process was not suspended |
 
@@ -19,6 +20,7 @@ mod caller;
 mod head;
 pub mod protocol;
 mod running;
+mod succession;
 #[cfg(test)]
 mod tests;
 

@@ -6,11 +6,13 @@ use std::{
     net::{IpAddr, SocketAddr},
 };
 
-use reshuffle_plan::{DiskLimit, JobId, Membership, SchemeKind};
+use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
+use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind};
 use reshuffle_wire::{
     access::Role,
-    control::LaunchId,
+    control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
+    record::JobName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +35,7 @@ pub enum FromHead {
     /// [`Stage::Ready`].
     Prepare(Preparation),
     Start(Box<Start>),
-    /// In full only to the machines that have a master, which act as the operator.
+    /// Only to the machines that have a master, which act as the operator.
     Roll(Roll),
     /// Nobody needs this machine any more.
     Over,
@@ -62,22 +64,9 @@ pub struct Preparation {
     /// Likewise: the launches that they answer for.
     #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
-    /// Of the machine's last launch.
+    /// The machine's last launch could release epochs without the machines that have come to this one.
     #[serde(default)]
-    pub outlook: Outlook,
-}
-
-/// Whether a launch can go on without the machines that have come to a later one, by what those remember.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Outlook {
-    /// It does not evict, is over, or was ruled out before.
-    #[default]
-    Settled,
-    /// Half of its members have come, and so has its head. Nobody can give their places to others.
-    Headless,
-    /// Half of its members have come. It goes on only if its head gives their places to others.
-    NeedsNewcomers,
-    MayGoOn,
+    pub last_may_go_on: bool,
 }
 
 /// One `reshuffle run`.
@@ -101,14 +90,14 @@ pub struct Arrival {
     #[serde(default)]
     pub disk: DiskLimit,
     #[serde(default)]
-    pub standing: Option<Standing>,
+    pub vote: Option<Vote>,
     #[serde(default)]
     pub released: Option<Released>,
     #[serde(default)]
     pub rivals: Vec<Rival>,
 }
 
-/// A launch of the job in another of a machine's folders, which ran beside the last one and has come at least as far.
+/// A launch of the job in another of a machine's folders, which ran beside the last one.
 /// It may have been a trial, or the job itself, launched again beside a leftover.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rival {
@@ -133,13 +122,14 @@ pub struct Recorded {
     pub members: Membership,
 }
 
-/// How far a machine's last launch had come, by its worker's record.
+/// A machine's part in the ballots of its last launch, by its worker's record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Standing {
-    /// The roster's generation, the last release's serial, and the roster's version.
-    pub progress: [u64; 3],
-    /// Who voted then, and who would after the next release.
-    pub electorates: [Membership; 2],
+pub struct Vote {
+    pub folder: FolderMark,
+    /// Of two records, the one with the greater rank says more.
+    pub rank: (BallotNumber, bool),
+    /// The next ballot needs a quorum of each list.
+    pub voters: Vec<Voters>,
 }
 
 /// What all machines of a launch must agree on.
@@ -149,7 +139,9 @@ pub struct Settings {
     pub masters: usize,
     pub senders: usize,
     pub relays: usize,
-    /// The corpus and the job's flags.
+    /// `--members`
+    pub members: Option<Membership>,
+    /// The job's name, corpus and flags.
     pub job: Vec<String>,
 }
 
@@ -202,9 +194,17 @@ pub struct Job {
     pub scheme: SchemeKind,
 }
 
+impl Job {
+    pub fn of(spec: &JobSpec) -> Self {
+        Self { id: spec.id(), scheme: spec.scheme }
+    }
+}
+
 /// What the user typed to get a job. If that now gives another, the corpus has changed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
+    #[serde(default)]
+    pub name: Option<JobName>,
     pub seed: u64,
     pub spare: f64,
     /// Its location and selection. Of the folders of 0.1.0, only a master's says.
@@ -237,34 +237,49 @@ pub struct LastLaunch {
     /// Another launch of the job was running under the same `--dir`, so this one counts as a trial.
     #[serde(default)]
     pub began_beside_another: bool,
-    /// This folder's `run` was its head.
+    /// This machine joined it after its start.
     #[serde(default)]
-    pub was_head: bool,
-    /// Whether it goes on without a machine that is lost.
-    #[serde(default)]
-    pub evicts: bool,
+    pub came_late: bool,
     /// It evicts, has a master on another machine, and is not known to have ended.
     #[serde(default)]
     pub may_go_on: bool,
     #[serde(default)]
     pub has_etcd: bool,
-    /// `--etcd-job`
+    /// Its name in etcd, if the user gave it one.
     #[serde(default)]
     pub etcd_job: Option<String>,
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
     pub follows: Vec<LaunchId>,
-    /// [`Roll::handovers`], as far as this machine has heard.
-    #[serde(default)]
-    pub handovers: Vec<String>,
-    /// How many of those there had been when this folder's worker was given the vote. Zero until it has been.
-    #[serde(default)]
-    pub voted_after: usize,
 }
 
 impl LastLaunch {
     /// Ids are times in milliseconds, so none comes near this.
-    const MAX_ID: LaunchId = 1 << 60;
+    const MAX_ID: LaunchId = LaunchId(1 << 60);
+
+    /// One of which nothing else is known.
+    pub fn new(id: LaunchId, job: Job, worker: String, members: Membership) -> Self {
+        Self {
+            id,
+            job,
+            worker,
+            members,
+            rank: None,
+            origin: None,
+            masters: Vec::new(),
+            began_beside_another: false,
+            came_late: false,
+            may_go_on: false,
+            has_etcd: false,
+            etcd_job: None,
+            follows: Vec::new(),
+        }
+    }
+
+    /// Its `--job`.
+    pub fn name(&self) -> Option<&JobName> {
+        self.origin.as_ref()?.name.as_ref()
+    }
 
     /// Whether the two are one launch, or one has taken over from the other.
     pub fn is_in_line_with(&self, other: &Self) -> bool {
@@ -288,6 +303,10 @@ pub enum Stage {
         round: u64,
         #[serde(default)]
         recorded: Option<Recorded>,
+    },
+    /// Its nodes run. A machine that came late may have been unable to start the master that it was given.
+    Started {
+        has_master: bool,
     },
     /// Its command has started.
     Running,
@@ -318,9 +337,6 @@ pub struct Start {
     /// See [`LastLaunch::follows`].
     #[serde(default)]
     pub follows: Vec<LaunchId>,
-    /// See [`Roll::handovers`].
-    #[serde(default)]
-    pub handovers: Vec<String>,
     /// How many machines there are, this one included.
     #[serde(default)]
     pub machines: usize,
@@ -332,27 +348,40 @@ pub struct Start {
     pub roles: Roles,
     #[serde(default)]
     pub is_head: bool,
-    /// It has come after the start. Any master among its roles is that of the machine whose place it takes.
+    /// Present if it has come after the start. Any master among its roles is that of the machine whose place it takes.
     #[serde(default)]
-    pub is_late: bool,
+    pub joining: Option<JoiningId>,
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
 }
 
+impl Start {
+    pub fn is_late(&self) -> bool {
+        self.joining.is_some()
+    }
+}
+
+/// A machine that has come after the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Joining {
+    pub id: JoiningId,
+    pub worker: String,
+    pub has_nodes: bool,
+}
+
 /// What has become of the machines since the start, by their workers' names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
-    /// Those that came later and have yet to begin, as they do once they are members. With their incarnations.
-    pub joined: Vec<(u64, String)>,
+    /// Those that came later and have yet to begin, as they do once they are members.
+    pub joined: Vec<Joining>,
     /// Their commands have ended, and the launcher puts no others in their place.
     pub ended: Vec<String>,
     /// The head does not hear their `run`, and so would not hear that their commands have ended.
     #[serde(default)]
     pub silent: Vec<String>,
-    /// The names that the head has given to another folder than had them, in that order.
-    #[serde(default)]
-    pub handovers: Vec<String>,
+    /// The masters whose machines' places were taken by machines that do not run them, by their numbers.
+    pub lost_masters: Vec<usize>,
 }
 
 macro_rules! versioned_message {

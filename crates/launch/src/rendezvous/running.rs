@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::{LinkId, Time};
-use reshuffle_wire::control::LaunchId;
+use reshuffle_wire::control::{JoiningId, LaunchId};
 
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, NodeKind, Roles, Roll, Stage, Start},
+    protocol::{Arrival, FromHead, Joining, NodeKind, Roles, Roll, Stage, Start},
 };
 use crate::place::MachineCount;
 
@@ -33,8 +33,6 @@ pub struct Running {
     machines: BTreeMap<u64, Participant>,
     /// The kinds of node that the launch began with.
     needed: Vec<NodeKind>,
-    /// See [`Roll::handovers`].
-    handovers: Vec<String>,
     /// A machine that has a master has lost its place, and may be going on behind a cut.
     has_stray_master: bool,
 }
@@ -44,6 +42,7 @@ pub struct Participant {
     host: String,
     rank: Option<u32>,
     start: Start,
+    has_nodes: bool,
     /// Its command has started, so the launch has taken effect.
     has_begun: bool,
     stage: Stage,
@@ -60,6 +59,7 @@ impl Participant {
             host: arrival.host.clone(),
             rank: arrival.rank,
             start,
+            has_nodes: false,
             has_begun: false,
             stage: Stage::Running,
             heard_at: now,
@@ -83,7 +83,7 @@ impl Running {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        Self { own, count, patience, machines, needed, handovers: Vec::new(), has_stray_master: false }
+        Self { own, count, patience, machines, needed, has_stray_master: false }
     }
 
     pub fn id(&self) -> LaunchId {
@@ -113,7 +113,6 @@ impl Running {
         }
         for (link, caller) in newcomers {
             if caller.has_started() {
-                answers.extend(self.news_of_handovers(caller).map(|news| (link, news)));
                 answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
             } else if let Err(awaited) = self.take_in(now, caller) {
                 answers.push((link, FromHead::Wait(awaited.into())));
@@ -145,8 +144,13 @@ impl Running {
             };
             (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
             machine.has_begun |= matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
-            if !matches!(caller.stage, Stage::Waiting | Stage::Ready | Stage::Prepared { .. }) {
-                machine.stage = caller.stage.clone();
+            match caller.stage {
+                Stage::Waiting | Stage::Ready | Stage::Prepared { .. } => {}
+                Stage::Started { has_master } => {
+                    machine.has_nodes = true;
+                    machine.start.roles.0.retain(|(kind, _)| has_master || *kind != NodeKind::Master);
+                }
+                _ => machine.stage = caller.stage.clone(),
             }
         }
         others
@@ -160,15 +164,8 @@ impl Running {
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
             Stage::Failed if !serves_others => Some(FromHead::Over),
             _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
-            _ => self.news_of_handovers(caller),
+            _ => None,
         }
-    }
-
-    /// Every machine keeps them, since any may be the one that a later launch has to go by.
-    fn news_of_handovers(&self, caller: &Caller) -> Option<FromHead> {
-        let told = if let Some(FromHead::Roll(roll)) = &caller.told { roll.handovers.len() } else { 0 };
-        (told < self.handovers.len())
-            .then(|| FromHead::Roll(Roll { handovers: self.handovers.clone(), ..Roll::default() }))
     }
 
     /// Whether its command is over, and the launcher will not go on without it or start it again.
@@ -178,9 +175,16 @@ impl Running {
 
     fn roll(&self, now: Time) -> Roll {
         let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
-        let joined = self.machines.values().filter(|machine| machine.start.is_late && !machine.has_begun);
+        let joined = self.machines.values().filter(|machine| !machine.has_begun && !machine.is_gone(now));
+        let joining = |it: &Participant| {
+            Some(Joining { id: it.start.joining?, worker: it.start.worker.clone(), has_nodes: it.has_nodes })
+        };
+        let successors =
+            self.machines.values().filter(|it| it.has_nodes && !it.start.roles.has(NodeKind::Master));
+        let master_of =
+            |it: &Participant| it.start.beside_masters.iter().position(|name| *name == it.start.worker);
         Roll {
-            joined: joined.map(|machine| (machine.incarnation, machine.start.worker.clone())).collect(),
+            joined: joined.filter_map(joining).collect(),
             ended: self
                 .machines
                 .values()
@@ -188,7 +192,7 @@ impl Running {
                 .map(|machine| machine.start.worker.clone())
                 .collect(),
             silent: silent.map(|machine| machine.start.worker.clone()).collect(),
-            handovers: self.handovers.clone(),
+            lost_masters: successors.filter_map(master_of).collect(),
         }
     }
 
@@ -206,14 +210,14 @@ impl Running {
         }
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
-        for machine in machines().filter(|machine| machine.has_begun || !machine.start.is_late) {
+        for machine in machines().filter(|machine| machine.has_begun || !machine.start.is_late()) {
             let is_vital = needs_all || !machine.start.roles.is_empty();
             if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
         if needs_all && !self.count.is_fixed() && !self.head().is_absent(now) {
-            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.start.is_late;
+            let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.start.is_late();
             let present = machines().filter(|machine| !machine.is_absent(now)).count();
             if machines().any(is_missed) && present >= self.count.min {
                 return Some(FromHead::StartOver);
@@ -256,12 +260,9 @@ impl Running {
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
         let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
             Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
-                let is_same_folder = last.is_some_and(|last| last.id == self.id() && last.worker == worker)
-                    && arrival.has_its_vote(&self.handovers);
-                if !is_same_folder {
-                    self.handovers.push(worker.clone());
-                    self.has_stray_master |= stage == Stage::Running && roles.has(NodeKind::Master);
-                }
+                let is_same_folder = last.is_some_and(|last| last.id == self.id() && last.worker == worker);
+                self.has_stray_master |=
+                    !is_same_folder && stage == Stage::Running && roles.has(NodeKind::Master);
                 // Its sender and relay are not started again, so the launch may end here.
                 if !roles.is_empty() && self.last_word(now).is_some() {
                     return Err(NEXT_LAUNCH);
@@ -284,9 +285,8 @@ impl Running {
             address: arrival.address,
             roles: Roles::default(),
             is_head: false,
-            is_late: true,
+            joining: Some(JoiningId(arrival.incarnation)),
             succeeds_another,
-            handovers: self.handovers.clone(),
             ..self.head().start.clone()
         };
         // A head that began alone could only guess its own address.

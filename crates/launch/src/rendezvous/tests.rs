@@ -3,12 +3,13 @@
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::{JobId, Membership, SchemeKind};
 use reshuffle_wire::{
-    control::LaunchId,
+    control::{BallotNumber, LaunchId},
     message::{self, LENGTH_BYTES},
+    record::seat_of,
 };
 
 use super::{
-    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Outlook, Settings, Stage, Start, ToHead},
+    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Settings, Stage, Start, ToHead, Vote},
     *,
 };
 
@@ -29,6 +30,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
             masters: 1,
             senders: 1,
             relays: 0,
+            members: None,
             job: Vec::new(),
         },
         address: own(number).into(),
@@ -36,7 +38,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         may_run: NodeKind::ALL.into(),
         last: None,
         answers_for_last: true,
-        standing: None,
+        vote: None,
         released: None,
         rivals: Vec::new(),
     }
@@ -174,36 +176,41 @@ fn a_head_that_was_paused_does_not_take_that_for_the_others_silence() {
 }
 
 /// A machine of four, whose last launch was elastic and had its masters elsewhere.
-fn after(number: u64, id: LaunchId, follows: Vec<LaunchId>) -> Arrival {
-    let last = LastLaunch {
-        id,
-        job: JOB,
-        worker: format!("w{number}"),
-        members: Membership::numbered(4).unwrap(),
-        rank: None,
-        origin: None,
-        masters: Vec::new(),
-        began_beside_another: false,
-        was_head: false,
-        evicts: true,
-        may_go_on: true,
-        has_etcd: false,
-        etcd_job: None,
-        follows,
-        handovers: Vec::new(),
-        voted_after: 0,
+fn after(number: u64, id: u64, follows: Vec<LaunchId>) -> Arrival {
+    let bare = LastLaunch::new(LaunchId(id), JOB, format!("w{number}"), Membership::numbered(4).unwrap());
+    Arrival { last: Some(LastLaunch { may_go_on: true, follows, ..bare }), ..arrival(number, "2:4") }
+}
+
+/// One whose record has these lists of voters, each with the folder of its own number.
+fn voter(number: u64, folder: u64, count: u64, lists: &[&[u64]]) -> Arrival {
+    let list = |list: &&[u64]| {
+        std::sync::Arc::new(list.iter().map(|&it| (format!("w{it}"), seat_of(it, 0))).collect())
     };
-    Arrival { last: Some(last), ..arrival(number, "2:4") }
+    let rank = (BallotNumber { count, ..BallotNumber::default() }, lists.len() == 1);
+    let vote = Vote { folder: seat_of(folder, 0).folder, rank, voters: lists.iter().map(list).collect() };
+    Arrival { vote: Some(vote), ..after(number, 1, Vec::new()) }
+}
+
+#[test]
+fn a_launch_is_ruled_out_by_half_of_the_folders_in_each_list_of_its_latest_record() {
+    let is_ruled_out = |other: Arrival| {
+        succession::launches_that_may_go_on(&[&voter(0, 0, 1, &[&[0, 1, 2, 3]]), &other]).is_empty()
+    };
+    assert!(is_ruled_out(voter(1, 1, 1, &[&[0, 1, 2, 3]])));
+    assert!(!is_ruled_out(voter(1, 9, 1, &[&[0, 1, 2, 3]])), "another folder has its vote");
+    assert!(!is_ruled_out(voter(1, 1, 2, &[&[1, 2, 3]])), "the first was evicted");
+    assert!(is_ruled_out(voter(1, 1, 3, &[&[1, 2]])));
+    assert!(!is_ruled_out(voter(1, 1, 3, &[&[1, 2], &[1, 2, 3]])), "the last change may not have passed");
 }
 
 #[test]
 fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
     let (mut head, spare) = (after(0, 1, Vec::new()), after(1, 1, Vec::new()));
     for id in 2..500 {
-        head = after(0, id, assignment::launches_followed(&[&head], JOB.id));
+        head = after(0, id, succession::launches_followed(&[&head], JOB.id));
     }
-    assert_eq!(assignment::outlooks(&[&spare])[&1], Outlook::MayGoOn);
-    assert_eq!(assignment::outlooks(&[&head, &spare])[&1], Outlook::Settled);
+    assert_eq!(succession::launches_that_may_go_on(&[&spare]), [LaunchId(1)].into());
+    assert!(!succession::launches_that_may_go_on(&[&head, &spare]).contains(&LaunchId(1)));
 }
 
 #[test]
@@ -216,10 +223,7 @@ fn a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch() {
         }
         meeting.pass(LAST_CALL.as_secs() + 1, heard, &Stage::Waiting);
         let Some(FromHead::Prepare(preparation)) = meeting.last_word_to(1) else { panic!("it still waits") };
-        assert_eq!(
-            (preparation.machines, preparation.outlook == Outlook::MayGoOn),
-            (heard.len(), heard.len() == 2)
-        );
+        assert_eq!((preparation.machines, preparation.last_may_go_on), (heard.len(), heard.len() == 2));
     }
 }
 

@@ -1,0 +1,65 @@
+//! Finding a launch's masters by a `--dir`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    os::unix::net::UnixStream,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use reshuffle_folder::Folder;
+use reshuffle_store::FolderDisk;
+use reshuffle_wire::{access::Role, control::LaunchId};
+
+use super::{
+    MachineFolder,
+    claim::lock_in,
+    contents::{Contents, read_last_launch},
+};
+
+impl MachineFolder {
+    /// The last launch that was begun in the folder which has this master's.
+    pub fn last_launch_around(master_dir: &Path) -> Option<LaunchId> {
+        Some(read_last_launch(master_dir.parent()?)?.id)
+    }
+
+    /// The masters' folders under a `--dir`, or in one job's folder. Of several launches, those of the only one
+    /// that runs, or else all, if they are of one job and none runs. Fails if that leaves open which is meant.
+    pub fn master_dirs(root: &Path) -> Result<Vec<PathBuf>> {
+        let master_in = |run: &PathBuf| run.join(Role::Master.name());
+        let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
+        let runs =
+            runs.chain([root.to_owned()]).filter(|run| lock_in(run).exists() && master_in(run).exists());
+        let mut launches = BTreeMap::<_, BTreeSet<_>>::new();
+        for run in runs {
+            let last = Contents::without_the_workers(&run).last;
+            launches
+                .entry(last.map(|last| ((last.name().cloned(), last.job.id.0), last.id)))
+                .or_default()
+                .insert(run);
+        }
+        if launches.len() > 1 {
+            let mut running = launches.clone();
+            running.retain(|_, runs| runs.iter().any(|run| has_a_running_worker(run)));
+            let jobs: BTreeSet<_> = launches.keys().flatten().map(|(job, _)| job).collect();
+            let shown = Vec::from_iter(launches.values().flatten().map(|run| run.display().to_string()));
+            ensure!(
+                running.len() == 1 || running.is_empty() && jobs.len() == 1,
+                "{} holds several jobs; give one of {}",
+                root.display(),
+                shown.join(", ")
+            );
+            if !running.is_empty() {
+                launches = running;
+            }
+        }
+        Ok(launches.values().flatten().map(master_in).collect())
+    }
+}
+
+/// To try a lock instead would turn away a `run` that is claiming the folder just then.
+fn has_a_running_worker(path: &Path) -> bool {
+    let folder = Folder::open(&path.join(Role::Worker.name()));
+    folder.is_ok_and(|folder| UnixStream::connect(folder.entry(FolderDisk::SOCKET)).is_ok())
+}

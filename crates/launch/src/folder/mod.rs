@@ -1,0 +1,280 @@
+//! The folder that one `reshuffle run` keeps its nodes' data in, from launch to launch.
+//!
+//! ```text
+//! DIR/NAME/launch.json  run.lock  ID.sock  manifest  logs/NAME.log  master/job.json  worker/
+//! ```
+//!
+//! `ID.sock` leads to the worker's socket, and is the command's way there. Each `run` makes its own and removes any
+//! other, so that trainers which an earlier one left behind never reach its worker.
+//!
+//! | module | its part |
+//! |---|---|
+//! | `named`, `unnamed` | which folder a line takes, with `--job` and without |
+//! | `claim`, `contents` | holding a folder, and reading what earlier launches have left in it |
+//! | `lookup` | finding the masters' folders, for commands that are given a `--dir` |
+
+mod claim;
+mod contents;
+mod lookup;
+mod named;
+mod unnamed;
+
+use std::{
+    env, fs,
+    io::{self, ErrorKind},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use reshuffle_folder::{Folder, copy, create_folder, overwrite};
+use reshuffle_program::{host, logging};
+use reshuffle_shell::ledger::FileLedger;
+use reshuffle_store::FolderDisk;
+use reshuffle_wire::access::Role;
+
+use self::{
+    claim::{Claim, LOCK, OLD_LOCK},
+    contents::{Contents, LAST_LAUNCH},
+    unnamed::Choice,
+};
+use super::{
+    LaunchFlags,
+    job::Request,
+    place::Place,
+    rendezvous::protocol::{LastLaunch, Released, Rival, Start, Vote},
+    wait::Wait,
+};
+
+const NEXT_LAST_LAUNCH: &str = "launch.json.next";
+const MANIFEST: &str = "manifest";
+const LOGS: &str = "logs";
+
+pub struct MachineFolder {
+    pub path: PathBuf,
+    /// Where the command finds the worker.
+    pub socket: PathBuf,
+    /// As they were when the folder was claimed, or those of the folder that it may adopt.
+    contents: Contents,
+    rivals: Vec<Rival>,
+    /// The launches in the folders that were passed over, since they were in use.
+    beside: Vec<LastLaunch>,
+    claims: Mutex<Claims>,
+}
+
+struct Claims {
+    own: Claim,
+    /// Until the first launch with a name begins: the folder that the same line would take without it.
+    unnamed: Option<Claim>,
+}
+
+impl MachineFolder {
+    pub(super) fn claim(args: &LaunchFlags, place: &Place) -> Result<Self> {
+        let mode = if args.dir.is_some() { 0o755 } else { 0o700 };
+        let root = std::path::absolute(args.dir.clone().unwrap_or_else(default_root))?;
+        create_folder(&root, mode).map_err(|error| claim::unusable(&root, &error))?;
+        let named = args.job_name.name().map(|name| named::claim(&root, name, args, place)).transpose()?;
+        let Choice { claim, rivals, beside } = match &named {
+            Some(own) if own.contents.last.is_some() => Choice::default(),
+            Some(_) => unnamed::of_the_same_job(&root, &Request::of(args), place)?,
+            None => unnamed::any(&root, &Request::of(args), place)?,
+        };
+        let claims = match named {
+            Some(own) => Claims { own, unnamed: claim },
+            None => Claims { own: claim.expect("the numbers never run out"), unnamed: None },
+        };
+        let (path, contents) =
+            (claims.own.path.clone(), claims.unnamed.as_ref().unwrap_or(&claims.own).contents.clone());
+        let socket = path.join(format!("{:012x}.sock", host::random() >> 16));
+        let folder = Self { path, socket, contents, rivals, beside, claims: Mutex::new(claims) };
+        folder.replace_sockets().map_err(|error| claim::unusable(&folder.path, &error))?;
+        Ok(folder)
+    }
+
+    fn claims(&self) -> MutexGuard<'_, Claims> {
+        self.claims.lock().expect("nothing panics under it")
+    }
+
+    /// Whether a launch of the job that this one has not ruled out held a folder beside this.
+    pub(super) fn is_beside_another(&self, start: &Start) -> bool {
+        let is_another = |id| id != start.launch && !start.follows.contains(&id);
+        self.beside.iter().any(|other| other.job == start.job && is_another(other.id))
+    }
+
+    fn replace_sockets(&self) -> io::Result<()> {
+        self.other_sockets().try_for_each(|earlier| unless_missing(fs::remove_file(earlier)))?;
+        self.link_socket()
+    }
+
+    fn link_socket(&self) -> io::Result<()> {
+        if self.socket.is_symlink() {
+            return Ok(());
+        }
+        symlink(Path::new(Role::Worker.name()).join(FolderDisk::SOCKET), &self.socket)
+    }
+
+    fn other_sockets(&self) -> impl Iterator<Item = PathBuf> {
+        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| {
+            path.extension() == self.socket.extension() && path.is_symlink() && *path != self.socket
+        })
+    }
+
+    /// Fails if another machine has claimed the folder too, as it can where locks hold only on each machine.
+    pub fn check_is_ours_alone(&self) -> Result<()> {
+        ensure!(
+            self.other_sockets().next().is_none(),
+            "another machine uses {} too; give --dir a folder on a local disk",
+            self.path.display()
+        );
+        Ok(())
+    }
+
+    pub fn last_launch(&self) -> Option<&LastLaunch> {
+        self.contents.last.as_ref()
+    }
+
+    pub fn released(&self) -> Option<Released> {
+        self.contents.released.clone()
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.contents.vote.clone()
+    }
+
+    pub fn rivals(&self) -> Vec<Rival> {
+        self.rivals.clone()
+    }
+
+    /// Whether the last launch is that of an unnamed job, whose folder may yet take this one's place.
+    pub fn may_adopt(&self) -> bool {
+        self.claims().unnamed.is_some()
+    }
+
+    /// Gives the unnamed job's folder this one's name, if the launch goes on from that job's. Otherwise leaves it.
+    fn adopt_if_resumed(&self, launch: &LastLaunch) -> io::Result<()> {
+        let mut claims = self.claims();
+        let is_resumed = self
+            .last_launch()
+            .is_some_and(|last| last.job == launch.job && launch.follows.contains(&last.id));
+        let Some(unnamed) = claims.unnamed.take().filter(|_| is_resumed) else { return Ok(()) };
+        // A rename replaces only an empty folder. The lock goes last, since it marks the others as ours.
+        for own in [&self.socket, &self.manifest(), &self.path.join(NEXT_LAST_LAUNCH), &self.path.join(LOCK)]
+        {
+            unless_missing(fs::remove_file(own))?;
+        }
+        let former = unnamed.path.clone();
+        claims.own = unnamed;
+        fs::rename(&former, &self.path)?;
+        self.path.parent().map_or(Ok(()), |root| Folder::open(root)?.sync())?;
+        logging::notice(&format!(
+            "the job in {} now has a name, and is in {}",
+            former.display(),
+            self.path.display()
+        ));
+        self.replace_sockets()
+    }
+
+    /// Whether the folder's data would keep its nodes out of a launch: it is of another job, or of a later launch,
+    /// such as a test of this machine while it was away from its own.
+    pub fn is_in_the_way_of(&self, launch: &LastLaunch) -> bool {
+        !self.may_adopt()
+            && self.last_launch().is_some_and(|last| last.job.id != launch.job.id || last.id > launch.id)
+    }
+
+    /// Records a new launch. Data that is in its way goes first.
+    pub fn begin(&self, launch: &LastLaunch, timeout: Duration) -> Result<()> {
+        let (shown, is_in_the_way) = (self.path.display(), self.is_in_the_way_of(launch));
+        self.adopt_if_resumed(launch).with_context(|| format!("cannot move the job's folder to {shown}"))?;
+        unless_missing(fs::rename(self.path.join(OLD_LOCK), self.path.join(LOCK)))
+            .with_context(|| format!("cannot write in {shown}"))?;
+        if is_in_the_way {
+            self.remove_data()
+                .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
+        }
+        let mut wait = Wait::new(timeout);
+        host::retry_while_disk_is_full(|| {
+            wait.go_on(&format!("room on the disk of {shown}"))?;
+            self.record(launch).with_context(|| format!("cannot write in {shown}"))
+        })
+    }
+
+    pub fn record(&self, launch: &LastLaunch) -> io::Result<()> {
+        let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
+        let json = serde_json::to_vec(launch)?;
+        self.handle.swap_in(&current, &next, || overwrite(&next, &json)?.sync_data())
+    }
+
+    /// Writes again what marks the folder as ours, if that has been deleted under the launch. The nodes make their
+    /// folders anew, and the next launch would take those for a stranger's.
+    pub fn restore_marks(&self, launch: &LastLaunch) -> io::Result<()> {
+        let (lock, last_launch) = (self.path.join(LOCK), self.path.join(LAST_LAUNCH));
+        if !lock.exists() || !last_launch.exists() {
+            create_folder(&self.path, 0o700)?;
+            overwrite(&lock, &[])?;
+            overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
+        }
+        self.link_socket()
+    }
+
+    /// Removes only what the nodes have written. Each one's own lock refuses a folder that holds anything else.
+    fn remove_data(&self) -> Result<()> {
+        let (master, worker) = (self.node_dir(Role::Master), self.node_dir(Role::Worker));
+        if worker.exists() {
+            logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));
+        }
+        let _locks = (FileLedger::lock(&master)?, FolderDisk::open(&worker)?);
+        fs::remove_dir_all(master)?;
+        fs::remove_dir_all(worker)?;
+        let logs = fs::read_dir(self.path.join(LOGS)).into_iter().flatten().flatten();
+        for log in logs.filter(|entry| entry.file_name().to_str().is_some_and(is_a_nodes_log)) {
+            fs::remove_file(log.path())?;
+        }
+        Ok(self.handle.sync()?)
+    }
+
+    /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
+    pub fn keep_manifest(&self, from: &Path) -> Result<()> {
+        let (own, from) = (self.manifest(), from.canonicalize()?);
+        // It may be the only one that is left of a corpus as it was.
+        if own.canonicalize().is_ok_and(|own| own == from) {
+            return Ok(());
+        }
+        unless_missing(fs::remove_file(&own))
+            .and_then(|()| fs::hard_link(&from, &own).or_else(|_| copy(&from, &own).map(drop)))
+            .with_context(|| format!("cannot copy the manifest to {}", own.display()))
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join(MANIFEST)
+    }
+
+    /// The manifest that the last launch has kept.
+    pub fn last_manifest(&self) -> PathBuf {
+        self.claims().unnamed.as_ref().map_or(&self.path, |unnamed| &unnamed.path).join(MANIFEST)
+    }
+
+    pub fn node_dir(&self, role: Role) -> PathBuf {
+        self.path.join(role.name())
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join(LOGS).join(format!("{node}.log"))
+    }
+}
+
+/// Such as `m0.log` or `w12.log`.
+fn is_a_nodes_log(name: &str) -> bool {
+    let number = name.strip_prefix(['m', 's', 'r', 'w']).and_then(|rest| rest.strip_suffix(".log"));
+    number.is_some_and(|number| number.parse::<u32>().is_ok())
+}
+
+fn unless_missing(removal: io::Result<()>) -> io::Result<()> {
+    removal.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn default_root() -> PathBuf {
+    env::temp_dir().join(format!("reshuffle-{}", rustix::process::geteuid().as_raw()))
+}

@@ -1,0 +1,83 @@
+//! What the machines of a launch know together of the launches before it.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use reshuffle_agreement::{Seat, Voters};
+use reshuffle_plan::JobId;
+use reshuffle_wire::control::LaunchId;
+
+use super::protocol::{Arrival, LastLaunch};
+
+const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
+/// A command that fails at once can be launched hundreds of times in a night.
+const REMEMBERED_LAUNCHES: usize = 1024;
+
+/// Once a job has a name, a machine that brings an unnamed job's folder counts as new, unless the job comes from there.
+pub fn without_strangers<'a>(machines: &[&'a Arrival]) -> Vec<Cow<'a, Arrival>> {
+    let named = machines.iter().filter_map(|it| it.last.as_ref().filter(|last| last.name().is_some()));
+    let named = BTreeMap::from_iter(named.map(|last| (last.id, last)));
+    let is_strange = |last: &LastLaunch| {
+        last.name().is_none() && !named.is_empty() && named.values().all(|it| !it.follows.contains(&last.id))
+    };
+    let counted = |&machine: &&'a Arrival| match machine.last.as_ref().is_some_and(is_strange) {
+        true => Cow::Owned(Arrival { last: None, ..machine.clone() }),
+        false => Cow::Borrowed(machine),
+    };
+    machines.iter().map(counted).collect()
+}
+
+/// An id for a launch, which is later than those of the job that the machines remember. The clock orders it after
+/// those that none of them was in. The head comes first among the machines.
+pub fn launch_id(machines: &[&Arrival], job: JobId, clock_ms: u64) -> LaunchId {
+    let id_of = |machine: &&Arrival| Some(machine.last_launch_of(job)?.id.0);
+    let mut known: Vec<_> = machines.iter().filter_map(id_of).collect();
+    known.sort_unstable_by(|one, other| other.cmp(one));
+    // On the word of one other machine alone, ids could be driven to where no later launch can follow.
+    let vouched = [Some(clock_ms), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
+    let believed = known.into_iter().find(|&id| id <= vouched.unwrap_or(clock_ms) + CLOCKS_AGREE_WITHIN_MS);
+    LaunchId(clock_ms.max(believed.unwrap_or(0) + 1))
+}
+
+/// The launches of the job that these machines have ruled out, now or before.
+pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
+    let remembered = machines.iter().filter_map(|machine| machine.last_launch_of(job));
+    let ids: BTreeSet<_> = remembered.flat_map(|last| last.follows.iter().chain([&last.id])).collect();
+    ids.into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
+}
+
+/// Of the machines' last launches, those that could release epochs without them.
+///
+/// Only the machines of the new launch count, since it takes effect with all of them or not at all. One that has merely
+/// called may go back.
+pub fn launches_that_may_go_on(machines: &[&Arrival]) -> BTreeSet<LaunchId> {
+    let mut launches = BTreeMap::<_, Vec<_>>::new();
+    for (machine, last) in machines.iter().filter_map(|it| Some((*it, it.last.as_ref()?))) {
+        launches.entry(last.id).or_default().push((last, machine));
+    }
+    let followed: BTreeSet<_> = launches.values().flat_map(|here| here[0].0.follows.clone()).collect();
+    launches.retain(|id, here| {
+        !followed.contains(id) && here.iter().all(|(last, _)| last.may_go_on) && !are_half_of_the_voters(here)
+    });
+    launches.into_keys().collect()
+}
+
+/// Whether these machines of one launch have half of its voters' folders, by the latest record among them. No later
+/// record can then have had a majority.
+fn are_half_of_the_voters(here: &[(&LastLaunch, &Arrival)]) -> bool {
+    let votes = || here.iter().filter_map(|(last, machine)| Some((&last.worker, machine.vote.as_ref()?)));
+    let Some((_, latest)) = votes().max_by_key(|(_, vote)| vote.rank) else {
+        // A launch takes effect only once all its first machines have saved a record.
+        let first = here.iter().filter(|(last, _)| !last.came_late).count();
+        return first * 2 >= here[0].0.members.names().len();
+    };
+    let folders: BTreeSet<_> =
+        votes().flat_map(|(name, vote)| [(name, vote.folder), (name, Seat::UNRECORDED.folder)]).collect();
+    let is_half_here = |voters: &Voters| {
+        voters.iter().filter(|&(name, seat)| folders.contains(&(name, seat.folder))).count() * 2
+            >= voters.len()
+    };
+    latest.voters.iter().all(is_half_here)
+}
