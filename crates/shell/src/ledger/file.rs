@@ -10,18 +10,20 @@ use std::{
 };
 
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_master::{Ledger, Record};
+use reshuffle_master::Saved;
 use reshuffle_wire::frame::Incarnation;
 
 use super::{
+    Storage,
     double_buffer::{self, DoubleBuffer},
-    format::{self, RecordError},
+    format::{self, Decoded, RecordError},
 };
 
 const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
 const DAMAGED_RECORD: &str = "job.json.damaged";
 const ADDRESS: &str = "master.address";
+/// 0.2.0 may have left this. It means nothing now.
 const CORPUS_IN_DOUBT: &str = "corpus.in-doubt";
 const OWN_FILES: [&str; 5] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS, CORPUS_IN_DOUBT];
 
@@ -55,7 +57,7 @@ impl FileLedger {
     }
 
     /// Reads the record. A damaged one is set aside and counts as lost, since the workers can restore it.
-    pub fn load(&self) -> io::Result<Option<Record>> {
+    pub fn load(&self) -> io::Result<Option<Saved>> {
         match Self::read(&self.dir) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, "the job record is damaged; restoring it from the workers");
@@ -67,12 +69,12 @@ impl FileLedger {
 
     /// Reads the record without taking the lock. The error's kind is `InvalidData` if the record is damaged,
     /// and `Unsupported` if it has another version.
-    pub fn read(dir: &Path) -> io::Result<Option<Record>> {
+    pub fn read(dir: &Path) -> io::Result<Option<Saved>> {
         let text = match double_buffer::read(&dir.join(RECORD)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
-        format::decode(&text).map(Some).map_err(|error| match error {
+        format::decode(&text).and_then(Decoded::into_saved).map(Some).map_err(|error| match error {
             RecordError::Damaged(_) => io::Error::new(io::ErrorKind::InvalidData, error),
             RecordError::OtherVersion(_) => io::Error::new(io::ErrorKind::Unsupported, error),
         })
@@ -88,21 +90,6 @@ impl FileLedger {
             format!("{address}\n{incarnation:08x}\n{} {} {}", folder.ino(), folder.dev(), host_name());
         // Synced only so that its block outlasts a power cut.
         overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
-    }
-
-    /// Whether the record came here after the corpus was found not to match the manifest, and so does not vouch for that.
-    pub fn doubts_the_corpus(&self) -> bool {
-        self.dir.join(CORPUS_IN_DOUBT).exists()
-    }
-
-    pub fn set_doubts_the_corpus(&self, doubts: bool) -> io::Result<()> {
-        let path = self.dir.join(CORPUS_IN_DOUBT);
-        match (self.doubts_the_corpus(), doubts) {
-            (false, true) => overwrite(&path, b"")?.sync_all()?,
-            (true, false) => fs::remove_file(path)?,
-            _ => return Ok(()),
-        }
-        fs::File::open(&self.dir)?.sync_all()
     }
 
     /// Absent in a copy of the folder, where that master does not run.
@@ -125,12 +112,12 @@ impl FileLedger {
             .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |is_at| !is_at)
     }
 
-    fn replace(&self, record: &Record) -> io::Result<()> {
+    fn replace(&self, saved: &Saved) -> io::Result<()> {
         // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
         if !self.files.folder.is_at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced under this master"));
         }
-        self.files.replace(&format::encode(record))
+        self.files.replace(&format::json(&format::versioned(saved)))
     }
 }
 
@@ -149,54 +136,29 @@ fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-impl Ledger for FileLedger {
-    fn save(&mut self, record: &Record) -> Result<(), String> {
+impl Storage for FileLedger {
+    const IS_ETCD: bool = false;
+
+    fn save(&mut self, saved: Saved) -> Result<(), String> {
         let failed =
             |error| format!("cannot save the job record in {}: {error}; check that disk", self.dir.display());
-        self.replace(record).map_err(failed)
-    }
-
-    fn is_shared(&self) -> bool {
-        false
+        self.replace(&saved).map_err(failed)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
-    use reshuffle_wire::control::{JobState, Roster};
-
-    use super::*;
-
-    fn record(term: u64) -> Record {
-        let sizes = SizeProfile::of(4, |_| 10);
-        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
-        let roster = Roster::first(Membership::numbered(2).unwrap());
-        Record::new(term, JobState::new(spec, roster, None))
-    }
-
-    #[test]
-    fn no_flipped_bit_changes_what_the_record_decides() {
-        let (record, mut text) = (record(1), format::encode(&record(1)));
-        for bit in 0..text.len() * 8 {
-            text[bit / 8] ^= 1 << (bit % 8);
-            match format::decode(&text) {
-                Ok(read) => assert_eq!((read.term, read.state), (record.term, record.state.clone())),
-                Err(error) => assert!(matches!(error, RecordError::Damaged(_)), "bit {bit}: {error}"),
-            }
-            text[bit / 8] ^= 1 << (bit % 8);
-        }
-    }
+    use super::{format::tests::saved_at, *};
 
     #[test]
     fn a_master_whose_folder_was_replaced_cannot_overwrite_its_successor() {
         let scratch = tempfile::tempdir().unwrap();
         let dir = scratch.path().join("master");
         let mut old = FileLedger::lock(&dir).unwrap();
-        old.save(&record(1)).unwrap();
+        old.save(saved_at(2, 1)).unwrap();
         fs::remove_dir_all(&dir).unwrap();
-        FileLedger::lock(&dir).unwrap().save(&record(2)).unwrap();
-        assert!(old.save(&record(1)).is_err());
-        assert_eq!(FileLedger::read(&dir).unwrap().unwrap().term, 2);
+        FileLedger::lock(&dir).unwrap().save(saved_at(2, 2)).unwrap();
+        assert!(old.save(saved_at(2, 1)).is_err());
+        assert_eq!(FileLedger::read(&dir).unwrap(), Some(saved_at(2, 2)));
     }
 }

@@ -1,12 +1,15 @@
 //! The job record as both ledgers store it: JSON, with a `version` and a `checksum` beside the record's own fields.
 
-use reshuffle_master::Record;
+use reshuffle_master::{Logbook, Saved};
+use reshuffle_wire::legacy::OldMasterRecord;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use twox_hash::XxHash3_64;
 
 /// A reader skips fields that it does not know, and drops them when it saves. So a new field needs a new
 /// version unless it has a default and may be lost. So does a change to the record's keys in etcd.
-const VERSION: u64 = 4;
+const VERSION: u64 = 5;
+/// What 0.2.0 stored.
+const CHECKED_OLD_VERSION: u64 = 4;
 /// What 0.1.0 stored. It has no checksum.
 const UNCHECKED_VERSION: u64 = 2;
 
@@ -23,50 +26,126 @@ pub enum RecordError {
     OtherVersion(u64),
 }
 
-pub fn encode(record: &Record) -> Vec<u8> {
+/// What a ledger holds, in the shape of the release that wrote it.
+pub enum Decoded {
+    Current(Box<Saved>),
+    Old(Box<OldMasterRecord>),
+}
+
+impl Decoded {
+    pub fn into_saved(self) -> Result<Saved, RecordError> {
+        let saved = match self {
+            Self::Current(saved) => *saved,
+            Self::Old(old) if old.is_blank() => Saved::default(),
+            Self::Old(old) => {
+                let OldMasterRecord { term, state, masters, link, corpus, epochs, events, .. } = *old;
+                let (holder, course) = state.convert(term);
+                let logbook = Logbook { course, masters, link, corpus, epochs, events, ..Logbook::default() };
+                Saved { holder, logbook }
+            }
+        };
+        match saved.holder.record().is_none_or(|record| record.payload.spec.is_valid()) {
+            true => Ok(saved),
+            false => Err(RecordError::Damaged("its settings are impossible".into())),
+        }
+    }
+}
+
+pub fn versioned(saved: &Saved) -> impl Serialize {
     #[derive(Serialize)]
     struct Versioned<'a> {
         version: u64,
         checksum: String,
         #[serde(flatten)]
-        record: &'a Record,
+        saved: &'a Saved,
     }
-    serde_json::to_vec(&Versioned { version: VERSION, checksum: checksum_of(record), record })
-        .expect("a record is plain data")
+    Versioned { version: VERSION, checksum: checksum_of(VERSION, &checked_fields(saved)), saved }
 }
 
-/// Of all that is decided. Figures and events are only shown, and not worth losing the record for.
-fn checksum_of(record: &Record) -> String {
-    let decided = (record.term, &record.state, record.is_in_doubt, record.sealed_under, &record.voided);
-    let json = serde_json::to_vec(&decided).expect("a record is plain data");
-    format!("{:016x}", XxHash3_64::oneshot_with_seed(VERSION, &json))
+/// Earlier releases refuse this, and this one takes it for no record.
+pub fn only_the_version() -> Vec<u8> {
+    json(&serde_json::json!({ "version": VERSION }))
 }
 
-pub fn decode(json: &[u8]) -> Result<Record, RecordError> {
+pub fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("a record is plain data")
+}
+
+/// All that is decided. Figures and events are only shown, and not worth losing the record for.
+fn checked_fields(saved: &Saved) -> impl Serialize {
+    (&saved.holder, saved.logbook.has_init)
+}
+
+pub fn checksum_of(seed: u64, value: &impl Serialize) -> String {
+    format!("{:016x}", XxHash3_64::oneshot_with_seed(seed, &json(value)))
+}
+
+pub fn decode(json: &[u8]) -> Result<Decoded, RecordError> {
     #[derive(Deserialize)]
     struct Outline {
         version: Option<u64>,
         checksum: Option<String>,
         state: Option<IgnoredAny>,
     }
-    let damaged = |error: serde_json::Error| RecordError::Damaged(error.to_string());
-    let Outline { version, checksum, state } = serde_json::from_slice(json).map_err(damaged)?;
-    let record = serde_json::from_slice::<Record>(json).map_err(damaged);
-    let is_intact = record.as_ref().is_ok_and(|record| Some(checksum_of(record)) == checksum);
-    let record = match version {
-        // The checksum is that of our version, so at most the number is damaged.
-        _ if is_intact => record?,
-        Some(UNCHECKED_VERSION) if checksum.is_none() => record?,
-        Some(VERSION | UNCHECKED_VERSION) => {
-            return Err(record.err().unwrap_or(RecordError::Damaged("it fails its checksum".into())));
-        }
-        Some(other) => return Err(RecordError::OtherVersion(other)),
-        // The first format had no version.
-        None if state.is_some() => return Err(RecordError::OtherVersion(0)),
-        None => return Err(RecordError::Damaged("it is no record".into())),
-    };
-    if !record.state.spec.is_valid() {
-        return Err(RecordError::Damaged("its settings are impossible".into()));
+    let Outline { version, checksum, state } =
+        serde_json::from_slice(json).map_err(|error| RecordError::Damaged(error.to_string()))?;
+    // Each version seeds its checksum. If that holds, at most the number is damaged.
+    if let Ok(saved) = serde_json::from_slice::<Box<Saved>>(json)
+        && checksum == Some(checksum_of(VERSION, &checked_fields(&saved)))
+    {
+        return Ok(Decoded::Current(saved));
     }
-    Ok(record)
+    if let Ok(old) = serde_json::from_slice::<Box<OldMasterRecord>>(json)
+        && (checksum == Some(checksum_of(CHECKED_OLD_VERSION, &old.checked_fields()))
+            || checksum.is_none() && version == Some(UNCHECKED_VERSION))
+    {
+        return Ok(Decoded::Old(old));
+    }
+    Err(match version {
+        Some(VERSION | CHECKED_OLD_VERSION | UNCHECKED_VERSION) => {
+            RecordError::Damaged("it is incomplete, or fails its checksum".into())
+        }
+        Some(other) => RecordError::OtherVersion(other),
+        // The first format had no version.
+        None if state.is_some() => RecordError::OtherVersion(0),
+        None => RecordError::Damaged("it is no record".into()),
+    })
+}
+
+#[cfg(test)]
+pub mod tests {
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+    use reshuffle_wire::{
+        control::{BallotNumber, Release, RunId},
+        record::{Decisions, JobHolder, JobRecord},
+    };
+
+    use super::*;
+
+    /// A job of so many workers, after so many releases.
+    pub fn saved_at(workers: usize, serial: u64) -> Saved {
+        let (members, sizes) = (Membership::numbered(workers).unwrap(), SizeProfile::of(4, |_| 10));
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
+        let checkpoint = (serial == 3).then(|| "w0,w9:5".parse().unwrap());
+        let release = Release { serial, epoch: serial + 7, checkpoint, members: members.clone() };
+        let first = Decisions::first("a".parse().ok(), spec, members);
+        let decisions = Decisions { release: (serial > 0).then_some(release), ..first };
+        let number = BallotNumber { count: serial, ..BallotNumber::default() };
+        let record = JobRecord { number, ..JobRecord::origin(RunId(u128::MAX), decisions) };
+        Saved { holder: JobHolder::new(number, record), ..Saved::default() }
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_what_the_record_decides() {
+        let saved = saved_at(2, 1);
+        let mut text = json(&versioned(&saved));
+        for bit in 0..text.len() * 8 {
+            text[bit / 8] ^= 1 << (bit % 8);
+            match decode(&text).and_then(Decoded::into_saved) {
+                Ok(read) => assert_eq!(read.holder, saved.holder),
+                Err(error) => assert!(matches!(error, RecordError::Damaged(_)), "bit {bit}: {error}"),
+            }
+            text[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! A master's lease on the leader's key, and stopping the master when it runs out.
+//! A master's lease on the leader's key. It only picks the master that takes callers: safety rests on ballots.
 
 use std::{
     sync::{Arc, Mutex},
@@ -6,12 +6,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded};
-use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_wire::control::LaunchId;
 use serde_json::json;
 
-use super::{ANSWER_WITHIN, Etcd, gateway::parse_u64};
+use super::{
+    ANSWER_WITHIN, Etcd, Leader,
+    gateway::{parse_u64, to_base64},
+};
 
 /// How long a lease lasts. Shorter than nodes wait for a silent master, so that a successor is
 /// ready when they look for one.
@@ -19,6 +21,9 @@ pub const LEASE: Duration = Duration::from_secs(3);
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 /// Leaves time to try another of etcd's members before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_secs(1);
+/// A master that should make way leaves the leader's key vacant for several of a standby's looks, this often.
+const OFFER_FOR: Duration = Duration::from_millis(500);
+const OFFER_EVERY: Duration = Duration::from_secs(10);
 
 /// A lease in etcd, renewed by a thread of its own. Dropping it gives up the lead, so that a successor need
 /// not wait.
@@ -26,8 +31,9 @@ pub struct Lease {
     /// Random, because a wiped etcd counts its own numbers from the start again.
     pub id: u64,
     validity: Arc<Mutex<Validity>>,
-    /// Renewals are asked for by the master's own loop, so a master that hangs is replaced too.
-    renew: Sender<()>,
+    /// Renewals are asked for by the master's own loop, so a master that hangs is replaced too. Each says
+    /// whether the master should make way.
+    renew: Sender<bool>,
 }
 
 struct Validity {
@@ -37,15 +43,28 @@ struct Validity {
 }
 
 impl Lease {
-    pub fn grant(etcd: &Etcd) -> Result<Self, String> {
+    /// Makes `name` the leader, if `predecessor` still is, or there still is none.
+    pub(super) fn claim(
+        etcd: &Etcd,
+        name: &str,
+        launch: Option<LaunchId>,
+        predecessor: Option<Leader>,
+    ) -> Result<Option<Self>, String> {
         let id = getrandom::u64().map_err(|error| error.to_string())? >> 1 | 1;
         let validity = Arc::new(Mutex::new(Validity { until: Instant::now() + LEASE, last_failure: None }));
         let request = json!({ "ID": id.to_string(), "TTL": LEASE.as_secs() });
         etcd.gateway.call("lease/grant", &request, ANSWER_WITHIN)?;
 
-        let ((renew, requests), etcd, shared) = (bounded(1), etcd.clone(), validity.clone());
+        let ((renew, requests), shared) = (bounded(1), validity.clone());
+        let (own_etcd, own_name) = (etcd.clone(), name.to_owned());
         thread::spawn(move || {
-            for () in requests {
+            let (etcd, mut offer_at) = (own_etcd, Instant::now());
+            for should_make_way in requests {
+                // The renewal that follows finds out how the offer has ended.
+                if should_make_way && Instant::now() >= offer_at {
+                    _ = offer_the_lead(&etcd, id).and_then(|_| etcd.claim(&own_name, launch, id, None));
+                    offer_at = Instant::now() + OFFER_EVERY;
+                }
                 let asked_at = Instant::now();
                 let outcome = keep_alive(&etcd, id);
                 shared.lock().expect("nothing panics under this lock").note(asked_at, outcome);
@@ -53,16 +72,20 @@ impl Lease {
             }
             _ = etcd.gateway.call("lease/revoke", &json!({ "ID": id.to_string() }), ANSWER_WITHIN);
         });
-        Ok(Self { id, validity, renew })
+        let lease = Self { id, validity, renew };
+        let has_won = etcd.claim(name, launch, id, predecessor)?;
+        Ok(has_won.then_some(lease).inspect(|lease| lease.renew_soon(false)))
     }
 
-    /// Asks the thread for a renewal, and does not wait for it.
-    pub fn renew_soon(&self) {
-        _ = self.renew.try_send(());
+    /// Asks the thread for a renewal, and does not wait for it. Call it at least every 400 ms.
+    ///
+    /// A master that `should_make_way` loses the lead if a standby takes it. With no standby it goes on undisturbed.
+    pub fn renew_soon(&self, should_make_way: bool) {
+        _ = self.renew.try_send(should_make_way);
     }
 
     /// Why the lease is over, if it is.
-    fn why_expired(&self) -> Option<String> {
+    pub fn why_expired(&self) -> Option<String> {
         let validity = self.validity.lock().expect("nothing panics under this lock");
         let last_failure = validity.last_failure.as_deref().unwrap_or("it was not renewed in time");
         (Instant::now() >= validity.until).then(|| format!("the lease on the lead is over: {last_failure}"))
@@ -73,7 +96,7 @@ impl Validity {
     fn note(&mut self, asked_at: Instant, still_leads: Result<bool, String>) {
         match still_leads {
             Ok(true) => (self.until, self.last_failure) = (asked_at + LEASE, None),
-            Ok(false) => (self.until, self.last_failure) = (asked_at, Some("etcd no longer knows it".into())),
+            Ok(false) => (self.until, self.last_failure) = (asked_at, Some("etcd has ended it, or another master has taken the lead".into())),
             Err(line) => self.last_failure = Some(line),
         }
     }
@@ -85,38 +108,7 @@ fn keep_alive(etcd: &Etcd, id: u64) -> Result<bool, String> {
     Ok(parse_u64(&answer["result"]["TTL"]) > 0 && etcd.leading_lease(RENEW_WITHIN)? == Some(id))
 }
 
-/// Wraps a master so that it hears nothing more, and exits, once its lease is over. That only makes way for
-/// its successor sooner: safety rests on the condition of each save, and on terms.
-pub struct WhileLeading<'a, M> {
-    pub lease: &'a Lease,
-    pub master: M,
-}
-
-impl<M> WhileLeading<'_, M> {
-    fn leads(&self, out: &mut Outbox) -> bool {
-        let Some(cause) = self.lease.why_expired() else { return true };
-        out.actions.push(Action::Exit(Exit::Deposed(cause)));
-        false
-    }
-}
-
-impl<M: Machine> Machine for WhileLeading<'_, M> {
-    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        if self.leads(out) {
-            self.master.receive(now, link, body, out);
-        }
-    }
-
-    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        self.master.closed(now, link, out);
-    }
-
-    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        self.lease.renew_soon();
-        if self.leads(out) { self.master.poll(now, out).min(now + RENEW_EVERY) } else { now }
-    }
-
-    fn vitals(&self, now: Time) -> Option<Vitals> {
-        self.master.vitals(now)
-    }
+fn offer_the_lead(etcd: &Etcd, id: u64) -> Result<bool, String> {
+    let deletion = json!({ "request_delete_range": { "key": to_base64(&etcd.leader_key) } });
+    etcd.transact(&[etcd.is_led_by(id)], vec![deletion]).inspect(|_| thread::sleep(OFFER_FOR))
 }

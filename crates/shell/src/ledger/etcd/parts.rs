@@ -3,15 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_master::Record;
-use reshuffle_plan::{Checkpoint, Epoch};
+use reshuffle_master::Saved;
 use reshuffle_wire::{control::Release, status::JobEvent};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use twox_hash::XxHash3_64;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 
-use crate::ledger::format::{self, RecordError};
+use crate::ledger::format::{self, Decoded, RecordError, json};
 
-/// The rest of the record, and the version of all its keys.
+/// The rest of the record, with the version and the checksum of all its keys.
 pub const JOB: &str = "job";
 const RELEASE: &str = "release";
 const RELEASED_MEMBERS: &str = "released-members";
@@ -20,77 +19,82 @@ pub const LAST_SAVE: &str = "last-save";
 const EVENTS: &str = "events/";
 const EPOCHS: &str = "epochs/";
 
+/// The fields that have keys of their own, and where they lie in the whole. An inner one comes before its outer one.
+const FIELDS: [(&str, &str); 10] = [
+    (RELEASED_MEMBERS, "/holder/record/payload/release/members"),
+    (RELEASE, "/holder/record/payload/release"),
+    ("settings", "/holder/record/payload/spec"),
+    ("roster", "/holder/record/payload/roster"),
+    ("voters", "/holder/record/voters"),
+    ("earlier-voters", "/holder/record/earlier_voters"),
+    ("link", "/logbook/link"),
+    ("corpus", "/logbook/corpus"),
+    ("listed-masters", "/logbook/masters"),
+    ("proposed", "/logbook/proposed"),
+];
+
 /// JSON by name.
 pub type Parts = BTreeMap<String, Vec<u8>>;
 
-/// A release without its members, who are the bulk of it and seldom change.
-#[derive(Serialize, Deserialize)]
-struct Numbers {
-    serial: u64,
-    epoch: Epoch,
-    checkpoint: Option<Checkpoint>,
-    /// Of the whole release, which that of the job's part leaves out. 0.1.0 stored none.
-    checksum: Option<String>,
-}
-
-fn checksum_of(release: &Release) -> String {
-    format!("{:016x}", XxHash3_64::oneshot(&json(release)))
-}
-
-pub fn split(record: &Record) -> Parts {
-    let mut job = record.clone();
-    let epochs = std::mem::take(&mut job.epochs).into_iter();
+pub fn split(saved: &Saved) -> Parts {
+    let mut rest = saved.clone();
+    let epochs = std::mem::take(&mut rest.logbook.epochs).into_iter();
     let mut parts: Parts =
         epochs.map(|figures| (format!("{EPOCHS}{:020}", figures.serial), json(&figures))).collect();
-    for events in std::mem::take(&mut job.events).chunk_by(|one, next| one.serial == next.serial) {
+    for events in std::mem::take(&mut rest.logbook.events).chunk_by(|one, next| one.serial == next.serial) {
         parts.insert(format!("{EVENTS}{:020}", events[0].serial), json(&events));
     }
-    let checksum = job.state.release.as_ref().map(checksum_of);
-    let apart = |Release { serial, epoch, checkpoint, members }| {
-        (Numbers { serial, epoch, checkpoint, checksum }, members)
-    };
-    let (numbers, members) = job.state.release.take().map(apart).unzip();
-    parts.insert(RELEASE.into(), json(&numbers));
-    parts.insert(RELEASED_MEMBERS.into(), json(&members));
-    parts.insert(JOB.into(), format::encode(&job));
+    let mut rest = serde_json::to_value(format::versioned(&rest)).expect("a record is plain data");
+    for (name, pointer) in FIELDS {
+        parts.extend(rest.pointer_mut(pointer).map(|field| (name.into(), json(&field.take()))));
+    }
+    parts.insert(JOB.into(), json(&rest));
     parts
 }
 
-fn json(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("a record is plain data")
-}
-
-/// Puts the record together again. A damaged one counts as lost, since the masters' copies and the workers
-/// can restore it. Fails only on a record of another version.
-pub fn join(parts: &Parts) -> Result<Option<Record>, RecordError> {
-    match parts.get(JOB).map(|job| format::decode(job)) {
-        Some(Ok(job)) => Ok(with_other_parts(job, parts)),
-        Some(Err(other @ RecordError::OtherVersion(_))) => Err(other),
-        Some(Err(RecordError::Damaged(_))) | None => Ok(None),
-    }
-}
-
-fn with_other_parts(mut record: Record, parts: &Parts) -> Option<Record> {
-    if let Some(Numbers { serial, epoch, checkpoint, checksum }) =
-        serde_json::from_slice(parts.get(RELEASE)?).ok()?
-    {
-        let members = serde_json::from_slice(parts.get(RELEASED_MEMBERS)?).ok()?;
-        let release = Release { serial, epoch, checkpoint, members };
-        if checksum.is_some_and(|it| it != checksum_of(&release)) {
-            return None;
+/// Puts the record together again. A damaged one counts as lost, since the workers can restore it. Fails only on a
+/// record of another version.
+pub fn join(parts: &Parts) -> Result<Option<Saved>, RecordError> {
+    let Some(mut whole) = parsed::<Value>(parts, JOB) else { return Ok(None) };
+    for (name, pointer) in FIELDS.into_iter().rev() {
+        if let Some(field) = whole.pointer_mut(pointer) {
+            *field = parsed(parts, name).unwrap_or_default();
         }
-        record.state.release = Some(release);
     }
-    record.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
-    record.epochs = series(parts, EPOCHS).collect();
-    // A long save that was cut short may have left the figures of a release that never was.
-    record.epochs.retain(|figures| figures.serial <= record.state.serial());
-    Some(record)
+    let saved = format::decode(&json(&whole)).and_then(|mut decoded| {
+        if let Decoded::Old(old) = &mut decoded {
+            old.state.release = old_release(parts).ok_or(RecordError::Damaged("its release is damaged".into()))?;
+        }
+        decoded.into_saved()
+    });
+    let mut saved = match saved {
+        Err(RecordError::Damaged(_)) => return Ok(None),
+        saved => saved?,
+    };
+    saved.logbook.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
+    saved.logbook.epochs = series(parts, EPOCHS).collect();
+    // A long save that was cut short may have left figures that are ahead of the record.
+    if let Some(record) = saved.holder.record() {
+        saved.logbook.epochs.retain(|figures| figures.serial <= record.payload.serial());
+    }
+    Ok(Some(saved))
+}
+
+/// The release as 0.1.0 and 0.2.0 kept it, the latter with a checksum of its own. Absent if it is damaged.
+fn old_release(parts: &Parts) -> Option<Option<Release>> {
+    let Some(mut fields) = parsed::<Option<serde_json::Map<_, _>>>(parts, RELEASE)? else { return Some(None) };
+    fields.insert("members".into(), parsed(parts, RELEASED_MEMBERS)?);
+    let checksum = fields.remove("checksum").unwrap_or_default();
+    let release: Release = serde_json::from_value(fields.into()).ok()?;
+    (checksum.is_null() || checksum == format::checksum_of(0, &release)).then_some(Some(release))
+}
+
+fn parsed<T: DeserializeOwned>(parts: &Parts, name: &str) -> Option<T> {
+    serde_json::from_slice(parts.get(name)?).ok()
 }
 
 fn series<T: DeserializeOwned>(parts: &Parts, prefix: &str) -> impl Iterator<Item = T> {
-    let named = parts.iter().filter(move |(name, _)| name.starts_with(prefix));
-    named.filter_map(|(_, value)| serde_json::from_slice(value).ok())
+    parts.keys().filter(move |name| name.starts_with(prefix)).filter_map(|name| parsed(parts, name))
 }
 
 /// The parts to put or, where there is no value, to delete. Those that hold decisions come last, so that
@@ -100,48 +104,32 @@ pub fn changes<'a>(old: &'a Parts, new: &'a Parts) -> Vec<(&'a str, Option<&'a [
     let changed = new.iter().filter(|(name, value)| old.get(*name) != Some(value));
     let mut changes: Vec<_> =
         gone.chain(changed.map(|(name, value)| (name.as_str(), Some(&value[..])))).collect();
-    changes.sort_by_key(|(name, _)| [JOB, RELEASE, RELEASED_MEMBERS, LAST_SAVE].contains(name));
+    changes.sort_by_key(|(name, _)| !name.starts_with(EPOCHS) && !name.starts_with(EVENTS));
     changes
 }
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
-    use reshuffle_wire::{
-        control::{JobState, Roster},
-        status::{EpochFigures, EventKind},
-    };
+    use reshuffle_wire::status::{EpochFigures, EventKind};
 
     use super::*;
 
     /// Of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
-    fn record_at(serial: u64) -> Record {
-        let (members, sizes) = (Membership::numbered(1000).unwrap(), SizeProfile::of(4, |_| 10));
-        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
-        let release = (serial > 0).then(|| Release {
-            serial,
-            epoch: serial + 7,
-            checkpoint: None,
-            members: members.clone(),
-        });
-        let state = JobState::new(spec, Roster::first(members), release);
+    fn record_at(serial: u64) -> Saved {
+        let mut saved = format::tests::saved_at(1000, serial);
         let event = |number: u64| {
             let text = format!("worker w{number} disconnected");
             JobEvent { unix_s: 0.0, serial: number.div_ceil(2), kind: EventKind::Fault, text }
         };
-        let events = ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
-        let epochs = (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
-        Record { epochs, events, ..Record::new(1, state) }
+        saved.logbook.events = ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
+        saved.logbook.epochs = (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
+        saved
     }
 
     #[test]
     fn the_parts_make_the_record_again() {
-        let mut jumping = record_at(3);
-        let checkpoint = Some("w0,w9:5".parse().unwrap());
-        jumping.state.release.as_mut().unwrap().checkpoint.clone_from(&checkpoint);
-        jumping.state.set_coming(reshuffle_plan::Portion { epoch: 90, checkpoint });
-        for record in [record_at(0), record_at(1), record_at(550), jumping] {
-            assert_eq!(join(&split(&record)), Ok(Some(record)));
+        for saved in [Saved::default(), record_at(0), record_at(1), record_at(3), record_at(550)] {
+            assert_eq!(join(&split(&saved)), Ok(Some(saved)));
         }
     }
 
