@@ -43,6 +43,8 @@ enum Command {
     Up(up::Args),
     /// On each machine of a job: start its nodes, run a command, and stop them when that has ended
     Run(Box<launch::LaunchFlags>),
+    /// Found a named job whose nodes you have started yourself, or give an unnamed one its name
+    Init(commands::init::Args),
     /// Show the job now, and each past epoch
     Status(status::Args),
     /// Write one HTML page with plots of bytes, waits, repair and faults by epoch
@@ -125,6 +127,7 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Keeper(args) => return launch::keeper::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Up(args) => up::run(args),
+        Command::Init(args) => commands::init::run(args),
         Command::Status(args) => status::run(args),
         Command::Report(args) => commands::report::run(args),
         Command::Members(args) => members::run(args),

@@ -5,11 +5,13 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::OnceLock,
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use reshuffle_launch::MachineFolder;
+use reshuffle_master::Saved;
 use reshuffle_program::{flags, security::SecurityFlags};
 use reshuffle_shell::{
     ledger::FileLedger,
@@ -26,6 +28,7 @@ use crate::cluster::RunFolder;
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// A change of membership may last or not, for this reason.
 #[derive(Debug)]
@@ -54,6 +57,17 @@ impl RunArgument {
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
         self.try_to_ask(request)?
+    }
+
+    /// As [`Self::ask`], but waits so long for a master to answer.
+    pub fn ask_within(&self, request: &ToMaster, patience: Duration) -> Result<Status> {
+        let give_up_at = Instant::now() + patience;
+        loop {
+            match self.try_to_ask(request)? {
+                Err(_) if Instant::now() < give_up_at => thread::sleep(CALL_AGAIN_AFTER),
+                outcome => return outcome,
+            }
+        }
     }
 
     /// As [`Self::ask`]. The inner error is that no master answers.
@@ -89,7 +103,7 @@ impl RunArgument {
     /// former leader that it was replaced.
     pub fn latest_after(&self, known: Status) -> Status {
         let is_later = |other: &Status| {
-            (other.spec.id(), other.run) == (known.spec.id(), known.run)
+            (&other.spec, other.run) == (&known.spec, known.run)
                 && (other.launch, other.term, other.leads) > (known.launch, known.term, known.leads)
         };
         if known.leads || known.masters.is_empty() {
@@ -121,8 +135,10 @@ impl RunArgument {
                 outcome => records.extend(outcome.ok().flatten()),
             }
         }
-        let newest = records.iter().max_by_key(|record| (record.state.key(), record.term));
-        Ok(newest.map(|record| record.status()))
+        let rank = |saved: &&Saved| {
+            (saved.holder.record().map(|it| (it.number, it.is_committed)), saved.holder.promised())
+        };
+        Ok(records.iter().max_by_key(rank).and_then(Saved::status))
     }
 
     /// The arguments with which an operator's command reaches this job.

@@ -1,18 +1,13 @@
 //! Tells the user what the forecast warns of: before a job starts, and in a master's log whenever that changes.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::{path::PathBuf, sync::mpsc, thread};
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
 use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
-use reshuffle_master::Master;
-use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 
 use crate::flags::JobFlags;
-
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Adviser {
     spec: JobSpec,
@@ -23,11 +18,9 @@ pub struct Adviser {
 
 impl Adviser {
     pub fn new(job: &JobFlags, manifest: &Manifest) -> Result<Self> {
-        // A damaged label is for the senders to report. It must not keep a replacement from taking over.
-        let key_bytes = KeyBytes::of(&manifest.some_keys().unwrap_or_default());
         Ok(Self {
             spec: job.spec(manifest),
-            key_bytes,
+            key_bytes: key_bytes_of(Some(manifest)),
             transport: job.transport_to_forecast()?,
             keeps_spare: job.keep_spare,
         })
@@ -40,7 +33,7 @@ impl Adviser {
         disks: &[DiskLimit],
         is_new: bool,
     ) -> Result<Vec<Warning>> {
-        let warnings = self.warnings(members, disks);
+        let warnings = warnings(&self.spec, self.key_bytes, members, disks, self.transport);
         match warnings.iter().find(|warning| is_new && !self.keeps_spare && warning.forbids_a_new_job()) {
             Some(warning) => bail!(
                 "{warning}; to go on with a job that began with --spare {}, give --keep-spare",
@@ -49,71 +42,47 @@ impl Adviser {
             None => Ok(warnings),
         }
     }
+}
 
-    fn warnings(&self, members: &Membership, disks: &[DiskLimit]) -> Vec<Warning> {
-        warnings(&self.spec, self.key_bytes, members, disks, self.transport)
-    }
+/// Keys count as empty without a manifest. A damaged label is for the senders to report.
+fn key_bytes_of(manifest: Option<&Manifest>) -> KeyBytes {
+    KeyBytes::of(&manifest.and_then(|manifest| manifest.some_keys().ok()).unwrap_or_default())
+}
 
-    /// The warnings take a short forecast, which a master should not wait for.
-    pub fn in_background(self) -> Advice {
-        let ((changes, changed), span) = (mpsc::channel(), tracing::Span::current());
+/// A job's settings, its members, and their disks.
+type Job = (JobSpec, Membership, Vec<DiskLimit>);
+
+/// Logs the warnings of a running job. They take a short forecast, which a master should not wait for.
+pub struct Advice {
+    changes: mpsc::Sender<Job>,
+    last: Option<Job>,
+}
+
+impl Advice {
+    /// The manifest is read only if it is there, and is the job's.
+    pub fn start(flags: &JobFlags, manifest_path: Option<PathBuf>) -> Result<Self> {
+        let (transport, span) = (flags.transport_to_forecast()?, tracing::Span::current());
+        let (changes, changed) = mpsc::channel::<Job>();
         thread::spawn(move || {
             let (_entered, mut said) = (span.enter(), Vec::new());
             while let Ok(change) = changed.recv() {
-                let (members, disks): Workers = changed.try_iter().last().unwrap_or(change);
-                let warnings = self.warnings(&members, &disks);
+                let (spec, members, disks) = changed.try_iter().last().unwrap_or(change);
+                let manifest = manifest_path.as_ref().and_then(|path| Manifest::open(path).ok());
+                let key_bytes = key_bytes_of(manifest.as_ref().filter(|it| it.digest() == spec.corpus));
+                let warnings = warnings(&spec, key_bytes, &members, &disks, transport);
                 for warning in warnings.iter().filter(|warning| !said.contains(*warning)) {
                     tracing::warn!("{warning}");
                 }
                 said = warnings;
             }
         });
-        Advice(changes)
-    }
-}
-
-/// The members, and their disks.
-type Workers = (Membership, Vec<DiskLimit>);
-
-pub struct Advice(mpsc::Sender<Workers>);
-
-impl Advice {
-    /// `look` is shown the master from time to time.
-    pub fn to<'a>(&'a self, master: Master, look: impl FnMut(&Master) + 'a) -> Advised<'a> {
-        Advised { advice: self, look: Box::new(look), master, workers: None, look_at: Time::ZERO }
-    }
-}
-
-/// A master whose members and their disks are watched.
-pub struct Advised<'a> {
-    advice: &'a Advice,
-    look: Box<dyn FnMut(&Master) + 'a>,
-    master: Master,
-    workers: Option<Workers>,
-    look_at: Time,
-}
-
-impl Machine for Advised<'_> {
-    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        self.master.receive(now, link, body, out);
+        Ok(Self { changes, last: None })
     }
 
-    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        self.master.closed(now, link, out);
-    }
-
-    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        if now >= self.look_at {
-            self.look_at = now + LOOK_EVERY;
-            (self.look)(&self.master);
-            if let Some(workers) = self.master.member_disks().filter(|it| Some(it) != self.workers.as_ref()) {
-                _ = self.advice.0.send(self.workers.insert(workers).clone());
-            }
+    pub fn update(&mut self, spec: &JobSpec, members: Membership, disks: Vec<DiskLimit>) {
+        let job = (spec.clone(), members, disks);
+        if self.last.as_ref() != Some(&job) {
+            _ = self.changes.send(self.last.insert(job).clone());
         }
-        self.master.poll(now, out)
-    }
-
-    fn vitals(&self, now: Time) -> Option<Vitals> {
-        self.master.vitals(now)
     }
 }

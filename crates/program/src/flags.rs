@@ -262,6 +262,8 @@ impl CorpusFlags {
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Nodes")]
 pub struct NodeFlags {
+    #[command(flatten)]
+    pub job_name: JobNameFlag,
     /// How many workers; they are named w0, w1 and so on
     #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
     pub workers: Membership,

@@ -16,7 +16,8 @@ use reshuffle_plan::SchemeKind;
 use reshuffle_program::{corpus::CorpusSpec, host, indexing, logging};
 use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
 use reshuffle_store::FolderDisk;
-use reshuffle_worker::JobRecord;
+use reshuffle_wire::record::Decisions;
+use reshuffle_worker::WorkerRecord;
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
@@ -80,12 +81,22 @@ impl RunFolder {
     }
 
     /// The digest of the job's manifest, by a master's record or else a worker's. Absent for a new job.
-    fn recorded_corpus(&self) -> Option<[u8; 32]> {
-        let of_master = |dir: &PathBuf| Some(FileLedger::read(dir).ok()?.filter(|it| !it.is_blank())?.state);
-        let of_worker =
-            |dir: DirEntry| Some(JobRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??.state);
-        let of_workers = || fs::read_dir(self.path.join("workers")).ok()?.flatten().find_map(of_worker);
-        Some(Self::master_dirs(&self.path).iter().find_map(of_master).or_else(of_workers)?.spec.corpus)
+    pub fn recorded_corpus(&self) -> Option<[u8; 32]> {
+        Some(self.records().next()?.spec.corpus)
+    }
+
+    /// What the nodes' folders hold, the masters' first. A record that cannot be read is for its node to report.
+    pub fn records(&self) -> impl Iterator<Item = Decisions> {
+        let of_worker = |dir: DirEntry| {
+            Some(WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??.holder.record()?.payload.clone())
+        };
+        let workers = fs::read_dir(self.path.join("workers")).into_iter().flatten().flatten();
+        self.masters_records().chain(workers.filter_map(of_worker))
+    }
+
+    fn masters_records(&self) -> impl Iterator<Item = Decisions> {
+        let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
+        Self::master_dirs(&self.path).into_iter().filter_map(record_in)
     }
 
     fn build_or_check(&self, spec: &CorpusSpec) -> Result<Manifest> {
@@ -126,7 +137,7 @@ impl RunFolder {
         let path = host::path_text(&self.path)?;
         let recorded = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?);
         let last_path =
-            recorded.as_ref().and_then(|record| Path::new(&record.corpus.manifest).parent()?.to_str());
+            recorded.as_ref().and_then(|record| Path::new(&record.logbook.corpus.manifest).parent()?.to_str());
         let original_of = |name: &str| {
             let is_another = |run: &Path| {
                 name_in(run).is_some_and(|its| its == name)
@@ -168,10 +179,9 @@ impl RunFolder {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Absent for a new job. A record that cannot be read is for its master to report.
+    /// Absent unless a master has a record.
     pub fn recorded_scheme(&self) -> Option<SchemeKind> {
-        let record = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?)?;
-        Some(record.state.spec.scheme)
+        Some(self.masters_records().next()?.spec.scheme)
     }
 
     pub fn manifest(&self) -> PathBuf {

@@ -1,8 +1,9 @@
-//! Where the masters of a job on this machine listen, and how one is elected.
+//! Where the masters of a job on this machine listen, how one is elected, and what the job is called.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use reshuffle_program::{flags::NodeFlags, ports::free_ports};
 use reshuffle_shell::ledger::etcd::Etcd;
+use reshuffle_wire::record::JobName;
 
 use super::folder::RunFolder;
 
@@ -16,6 +17,18 @@ pub fn check_election(nodes: &NodeFlags) -> Result<()> {
     let etcd = Etcd::new(urls, "up").map_err(|line| anyhow!(line))?;
     let outcome = etcd.at_any_member(Etcd::check);
     outcome.map_err(|line| anyhow!("{line}; start it, or correct --etcd and the ETCDCTL_ variables"))
+}
+
+/// The name that is given, or else the one that the job has. A job with standbys needs one, and so is given one.
+pub fn job_name(nodes: &NodeFlags, folder: &RunFolder, stored: Option<&JobName>) -> Result<Option<JobName>> {
+    match (nodes.job_name.name(), stored) {
+        (Some(given), Some(stored)) if given != stored => {
+            bail!("{} belongs to the job {stored}; give --job {stored}, or another --dir", folder.path.display())
+        }
+        // It is the name in etcd too, and so outlasts the nodes' folders.
+        (None, None) if nodes.masters > 1 => Ok(Some(folder.name_in_etcd(&nodes.etcd.urls()?)?.parse()?)),
+        (given, stored) => Ok(given.or(stored).cloned()),
+    }
 }
 
 pub fn election_args(nodes: &NodeFlags, folder: &RunFolder) -> Result<Vec<String>> {

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_monitor::announce_when_blocked;
-use reshuffle_plan::{Membership, SchemeKind};
+use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
@@ -39,9 +39,9 @@ use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::{
     access::Role,
     control::ToMaster,
+    record::JobName,
     status::{Presence, Status},
 };
-use reshuffle_worker::JobRecord;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 pub use self::folder::RunFolder;
@@ -55,6 +55,7 @@ pub struct Cluster {
     processes: Vec<Process>,
     pub folder: RunFolder,
     pub manifest: Manifest,
+    name: Option<JobName>,
     masters: Vec<String>,
     security: Security,
     /// The security flags of each role's nodes.
@@ -82,9 +83,15 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let described = workers_described(&folder)?;
         let workers_before = folder.worker_count().or(described);
+        let stored_name = folder.records().find_map(|record| record.name);
+        let name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
         let corpus = &folder.with_staging(corpus);
         let manifest = folder.index(corpus)?;
-        indexing::note_as_chosen(&folder.manifest());
+        ensure!(
+            folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
+            "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
+            folder.path.display()
+        );
         indexing::stage(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
@@ -100,6 +107,7 @@ impl Cluster {
             processes: Vec::new(),
             folder,
             manifest,
+            name,
             masters,
             security,
             security_args,
@@ -118,35 +126,31 @@ impl Cluster {
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        // A master that has lost its record takes it only from workers that are most of its first members.
-        let count = nodes.workers.names().len();
-        let is_blank = cluster.folder.recorded_scheme().is_none();
-        let founders = match workers_before.filter(|_| is_blank) {
-            Some(before) if (1..count).contains(&before) => Membership::numbered(before)?,
-            Some(before) if before > count => members_by_a_minority(&cluster.folder, nodes),
-            _ => nodes.workers.clone(),
-        };
-        cluster.start_masters(&corpus_args, job, nodes, &founders)?;
+        cluster.start_masters(&corpus_args, job, nodes)?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
         }
         once_masters_run(&cluster);
-        let status = cluster.start_followers(&corpus_args, job, nodes)?;
+        cluster.start_followers(&corpus_args, job, nodes)?;
+        if cluster.name != stored_name {
+            cluster.request(&ToMaster::Init)?;
+        }
+        let status = cluster.await_status(|status| status.run.is_some())?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
-        if workers_before != Some(count) && status.members != nodes.workers {
+        let count = nodes.workers.names().len();
+        if workers_before != Some(count) && !(status.members == nodes.workers && (is_new || status.leads)) {
             let add = nodes.workers.names().to_vec();
-            let remove =
-                voters_and_members(&status).filter(|name| !nodes.workers.contains(name)).cloned().collect();
+            let remove = status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
             // If we are stopped now, the membership is that of no number, and the next start sets it.
             cluster.folder.save_worker_count(0)?;
             // We hold the folder, so no other node of the job runs.
-            cluster.change_members(&ToMaster::ChangeMembers { add, remove, force: true })?;
+            cluster.request(&ToMaster::ChangeMembers { add, remove, force: true })?;
         }
         cluster.folder.save_worker_count(count)?;
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
-            status.leads || voters_and_members(status).any(|name| !nodes.workers.contains(name))
+            status.leads || status.members.names().iter().any(|name| !nodes.workers.contains(name))
         })?;
         cluster.describe()?;
         Ok(cluster)
@@ -158,15 +162,11 @@ impl Cluster {
         corpus_args: &[String],
         job: &JobFlags,
         nodes: &NodeFlags,
-        founders: &Membership,
     ) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
-        let first_members = match *founders == Membership::numbered(founders.names().len())? {
-            true => ["--workers".to_owned(), founders.count().to_string()],
-            false => ["--members".to_owned(), founders.names().join(",")],
-        };
+        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
         let election = masters::election_args(nodes, &self.folder)?;
         let launch_master = |cluster: &mut Self, number: usize| {
             let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
@@ -177,21 +177,7 @@ impl Cluster {
         launch_master(self, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&self.manifest);
-        // If the folder's manifest was made again, the master takes back the one of its record.
-        let (own, run) = (self.folder.manifest(), self.folder.path.display().to_string());
-        let has_gone_back = |status: &Status| {
-            status.spec.corpus != spec.corpus
-                && Manifest::open(&own).is_ok_and(|it| it.digest() == status.spec.corpus)
-        };
-        let accepted =
-            self.await_status(|status| status.spec == spec || has_gone_back(status)).and_then(|status| {
-                ensure!(
-                    status.spec == spec,
-                    "{run} belongs to a job on other samples; put its corpus back, or give a new --dir"
-                );
-                Ok(())
-            });
-        accepted.inspect_err(|_| {
+        self.await_status(|status| status.spec.as_ref() == Some(&spec)).inspect_err(|_| {
             _ = description_before.and_then(|before| overwrite(&self.folder.description(), &before));
         })?;
         for number in 1..self.masters.len() {
@@ -238,6 +224,7 @@ impl Cluster {
         if let Some(dir) = &dir {
             argv.extend(["--dir".into(), path_text(dir)?]);
         }
+        argv.extend(self.name.iter().flat_map(|job| ["--job".into(), job.to_string()]));
         let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
@@ -271,14 +258,14 @@ impl Cluster {
         }
     }
 
-    /// Repeats the change until it is confirmed.
-    fn change_members(&mut self, change: &ToMaster) -> Result<()> {
+    /// Repeats an operator's request until it is confirmed.
+    fn request(&mut self, request: &ToMaster) -> Result<()> {
         loop {
-            match operator::ask(&self.masters, change, &self.security, ASK_WITHIN) {
+            match operator::ask(&self.masters, request, &self.security, ASK_WITHIN) {
                 Ok(_) => return Ok(()),
-                Err(OperatorError::Refused(line)) => bail!("cannot change the membership: {line}"),
+                Err(OperatorError::Refused(line)) => bail!("cannot set the job up: {line}"),
                 Err(OperatorError::Unconfirmed(cause) | OperatorError::Unreachable(cause)) => {
-                    logging::notice(&format!("the change of membership is not confirmed yet: {cause}"));
+                    logging::notice(&format!("the job's setup is not confirmed yet: {cause}"));
                 }
             }
             self.await_status(|_| true)?;
@@ -337,10 +324,6 @@ fn workers_described(folder: &RunFolder) -> Result<Option<usize>> {
     Ok(last["nodes"].as_array().map(|nodes| nodes.iter().filter(|node| node["role"] == "worker").count()))
 }
 
-fn voters_and_members(status: &Status) -> impl Iterator<Item = &String> {
-    status.released_members.iter().chain([&status.members]).flat_map(|members| members.names())
-}
-
 impl Drop for Cluster {
     /// Kills all nodes before any is waited for, since a thousand exits in a row would take long.
     fn drop(&mut self) {
@@ -373,17 +356,6 @@ fn job_of_workers_folders(
         })?;
     }
     Ok(job)
-}
-
-/// The members by the latest record of the workers that are to start, unless most of them have one. A blank master
-/// takes it from so few only if it was started for those members.
-fn members_by_a_minority(folder: &RunFolder, nodes: &NodeFlags) -> Membership {
-    let dirs = nodes.workers.names().iter().map(|name| folder.node_dir("worker", name));
-    let record_in = |dir: PathBuf| JobRecord::read(&FolderDisk::open(&dir).ok()?).ok()?;
-    let records: Vec<_> = dirs.filter(|dir| dir.exists()).filter_map(record_in).collect();
-    let are_few = records.len() * 2 <= nodes.workers.names().len();
-    let latest = records.into_iter().max_by_key(|record| record.state.key()).filter(|_| are_few);
-    latest.map_or_else(|| nodes.workers.clone(), |record| record.state.roster.members)
 }
 
 fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {

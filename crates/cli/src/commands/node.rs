@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::Location;
 use reshuffle_node::{Identity, Machine};
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
-    flags::{self, MetricsFlag},
+    flags::{self, JobNameFlag, MetricsFlag},
     host, logging,
     security::SecurityFlags,
 };
@@ -21,6 +21,8 @@ pub struct FollowerFlags {
     // TOML lets no file have both a key `master` and a section `[master]`, hence the alias.
     #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
     masters: Vec<String>,
+    #[command(flatten)]
+    pub job: JobNameFlag,
     /// Wait for the master, rather than exit, if what answers there has other credentials or is another user's
     // A stranger on a dead master's port then cannot stop a node that starts; the gain was not measured. Off,
     // so that wrong credentials are an error and not a warning each minute. Turn it on under a supervisor
@@ -54,8 +56,8 @@ impl FollowerFlags {
 #[derive(clap::Args)]
 pub struct CorpusFlags {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = flags::location())]
-    corpus: Location,
+    #[arg(long, value_parser = flags::location(), required = true)]
+    corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
     /// Where the corpus's manifest is, or is to be made [default: where `reshuffle index` puts it]
@@ -64,12 +66,13 @@ pub struct CorpusFlags {
 }
 
 impl CorpusFlags {
-    pub fn names_a_manifest(&self) -> bool {
-        self.manifest.is_some()
+    /// Only a master can do without.
+    pub fn is_given(&self) -> bool {
+        self.corpus.is_some()
     }
 
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
-        let corpus = self.selection.of(&self.corpus);
+        let corpus = self.selection.of(self.corpus.as_ref().context("give --corpus")?);
         let manifest =
             self.manifest.as_ref().map_or_else(|| Ok(corpus.default_manifest_path()), std::path::absolute)?;
         Ok((corpus, manifest))

@@ -21,6 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let job = args.node.job.name().cloned();
     let (identity, mut network, masters) = args.node.begin(Role::Relay, args.name)?;
     let bound = node::listen(&mut network, &args.listen)?;
     let address = match args.advertise {
@@ -31,5 +32,5 @@ pub fn run(args: Args) -> Result<()> {
         None => bound.to_string(),
     };
     network.security().permit_later(&address)?;
-    node::serve(network, &mut Relay::new(RelayConfig { identity, masters, address, memory: host::memory() }))
+    node::serve(network, &mut Relay::new(RelayConfig { identity, job, masters, address, memory: host::memory() }))
 }

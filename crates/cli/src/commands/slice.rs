@@ -41,20 +41,22 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
-    let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == status.spec.corpus);
+    let spec = &status.spec.clone().context("this master has never led, and knows of no job yet; give the leader")?;
+    let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
     let own_manifests = args.run.own_manifests()?;
     let path = args.manifest.or_else(|| own_manifests.into_iter().find(is_the_jobs));
     let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
+    ensure!(!path.as_os_str().is_empty(), "the master was given no corpus; give --manifest");
     let manifest = Manifest::open(&path)?;
     ensure!(
-        manifest.digest() == status.spec.corpus,
+        manifest.digest() == spec.corpus,
         "{} is not this job's manifest; give --manifest",
         path.display()
     );
 
     let status = if args.members.is_some() { status } else { args.run.latest_after(status) };
     ensure!(
-        args.members.is_some() || status.term > 0 || status.epoch.is_some(),
+        args.members.is_some() || status.run.is_some(),
         "this master has never led, so the job may have other members than it was started with; give the leader, or --members"
     );
     ensure!(
@@ -65,7 +67,6 @@ pub fn run(args: Args) -> Result<()> {
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
-    let spec = &status.spec;
     let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), &text)).transpose()?;
     let slice = match (args.epoch, &checkpoint) {
         (None, _) => {

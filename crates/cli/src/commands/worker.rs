@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reshuffle_folder::no_follow;
 use reshuffle_program::{
     flags::{self, DiskFlags},
@@ -21,7 +21,7 @@ use reshuffle_wire::{
     control::LaunchId,
     local::{Lease, NO_LEASE},
 };
-use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig};
+use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
@@ -56,6 +56,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let job = args.node.job.name().cloned();
     let (identity, mut network, masters) = args.node.begin(Role::Worker, args.name)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
@@ -93,6 +94,7 @@ pub fn run(args: Args) -> Result<()> {
     let watched = [data_file.clone(), disk.index_path(), socket.clone()];
     let config = WorkerConfig {
         identity,
+        job,
         masters,
         launch: args.launch,
         disk: args.disk.limit(),
@@ -110,8 +112,25 @@ pub fn run(args: Args) -> Result<()> {
     let disk = Arc::new(disk);
     // A record that stays unreadable is lost, as with an empty disk.
     let record_from: &dyn Disk = if header_becomes_readable(&disk) { &*disk } else { &MemoryDisk::new() };
+    check_name(&config, record_from)?;
     let worker = Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     node::serve(network, &mut Watched::new(worker, watched))
+}
+
+/// With several addresses and no name, a worker could not tell its job's standby from the master of another job.
+fn check_name(config: &WorkerConfig, disk: &dyn Disk) -> Result<()> {
+    let has_one_master = config.masters.iter().all(|address| *address == config.masters[0]);
+    if has_one_master || config.job.is_some() || config.launch.is_some() {
+        return Ok(());
+    }
+    let stored = WorkerRecord::read(disk)?;
+    ensure!(
+        stored.is_some_and(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some())),
+        "a job with several masters needs a name; give every node the same --job NAME, and then run `reshuffle init \
+         {}` once. A job that had no name keeps its record and disks",
+        config.masters.join(",")
+    );
+    Ok(())
 }
 
 fn header_becomes_readable(disk: &FolderDisk) -> bool {

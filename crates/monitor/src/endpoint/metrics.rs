@@ -85,7 +85,7 @@ impl Page {
     }
 
     fn job(&mut self, status: &Status) {
-        self.gauge("term", "Rises each time a master takes over", status.term as f64);
+        self.gauge("term", "Rises each time a master takes over", status.term.0 as f64);
         self.gauge("members", "Workers in the membership", status.members.count().into());
         self.gauge("stragglers", "Members that hold the others up", status.stragglers.len() as f64);
         let workers = status.workers.iter().map(|worker| ("worker", worker.presence));

@@ -57,7 +57,7 @@ impl Steady {
     }
 }
 
-pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String {
+pub fn describe_job(Status { job, spec, members, link, term, .. }: &Status) -> String {
     let (workers, rate) = (members.count(), show_rate(link.bits_per_second));
     let transport = match link.peers.map(|peers| peers.bits_per_second) {
         Some(None) => ", between peers".into(),
@@ -65,10 +65,16 @@ pub fn describe_job(Status { spec, members, link, term, .. }: &Status) -> String
         None if link.multicast.is_some() => " by multicast".into(),
         None => String::new(),
     };
-    format!(
-        "{}, spare {}, seed {}, {workers} workers, {rate}{transport}, term {term}",
-        spec.scheme, spec.spare, spec.seed
-    )
+    let name = job.as_ref().map_or(String::new(), |job| format!("{job}: "));
+    let settings =
+        spec.as_ref().map_or(String::new(), |it| format!("{}, spare {}, seed {}, ", it.scheme, it.spare, it.seed));
+    format!("{name}{settings}{workers} workers, {rate}{transport}, term {term}")
+}
+
+/// How many samples the corpus has, and how large it is.
+pub fn describe_size(status: &Status) -> String {
+    let sizes = status.spec.as_ref().map(|spec| &spec.sizes);
+    sizes.map_or("not indexed yet".into(), |it| format!("{} samples, {}", it.samples(), show_bytes(it.bytes())))
 }
 
 /// The date and time in UTC, as the logs are.

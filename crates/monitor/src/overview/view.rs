@@ -1,9 +1,9 @@
 //! A job's status as text, short enough to read however many epochs and workers it has.
 
-use reshuffle_program::units::{show_bytes, show_gain, show_rate};
+use reshuffle_program::{corpus::describe_validation, units::{show_bytes, show_gain, show_rate}};
 use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
 
-use super::{Steady, describe_job, epoch_headings, epoch_row, time_of};
+use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
 const BAR_WIDTH: usize = 24;
 
@@ -47,7 +47,6 @@ impl<'a> View<'a> {
 
     fn summary(&self) -> Vec<String> {
         let status = self.status;
-        let (samples, bytes) = (status.spec.sizes.samples(), show_bytes(status.spec.sizes.bytes()));
         let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
         let steady = Steady::of(&status.epochs).map_or(
             String::new(),
@@ -61,13 +60,13 @@ impl<'a> View<'a> {
         );
         let mut lines = vec![
             format!(
-                "corpus  {} ({samples} samples, {bytes}), {}",
-                status.corpus.location, status.corpus.selection
+                "corpus  {} ({}), {}",
+                status.corpus.location, describe_size(status), status.corpus.selection
             ),
             format!("job     {}", describe_job(status)),
             format!("epoch   {epoch}{steady}"),
         ];
-        if let Some(split) = reshuffle_program::corpus::describe_validation(&status.spec.sizes) {
+        if let Some(split) = status.spec.as_ref().and_then(|spec| describe_validation(&spec.sizes)) {
             lines.insert(1, format!("        {split}"));
         }
         lines.extend(self.trainers_waits());

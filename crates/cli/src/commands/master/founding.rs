@@ -1,0 +1,84 @@
+//! Indexes the corpus in the background, in case this master comes to found the job.
+
+use std::{
+    sync::mpsc::{self, Receiver},
+    thread,
+    time::{Duration, Instant},
+};
+
+use reshuffle_corpus::CorpusError;
+use reshuffle_plan::JobSpec;
+use reshuffle_program::flags::JobFlags;
+
+use super::identity::GivenCorpus;
+
+/// A file may be put back. But the corpus may also be another for good, so it is listed only now and then.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const REST_FOR_EACH_SECOND_SPENT: u32 = 10;
+
+pub struct Indexer {
+    corpus: Option<GivenCorpus>,
+    job: JobFlags,
+    state: State,
+    logged: String,
+}
+
+enum State {
+    Idle,
+    Indexing { began: Instant, outcome: Receiver<Result<JobSpec, CorpusError>> },
+    Done(JobSpec),
+    Failed { began: Instant, retry_at: Instant, error: CorpusError },
+}
+
+impl Indexer {
+    pub fn new(corpus: Option<GivenCorpus>, job: JobFlags) -> Self {
+        Self { corpus, job, state: State::Idle, logged: String::new() }
+    }
+
+    /// The settings of a new job, once they are known. Each call keeps the work going, and none blocks.
+    ///
+    /// It fails only if they have been `needed_since` some time, and an attempt that began after that has failed.
+    pub fn poll(&mut self, needed_since: Option<Instant>) -> Result<Option<JobSpec>, String> {
+        let Some(corpus) = &self.corpus else {
+            return needed_since.map_or(Ok(None), |_| Err("a master needs --corpus to found a job".into()));
+        };
+        match &self.state {
+            State::Done(spec) => return Ok(Some(spec.clone())),
+            State::Failed { began, error, .. } if !error.is_transient() && needed_since.is_some() => {
+                if needed_since <= Some(*began) {
+                    return Err(error.to_string());
+                }
+            }
+            State::Failed { retry_at, .. } if Instant::now() < *retry_at => return Ok(None),
+            State::Idle | State::Failed { .. } => {}
+            State::Indexing { began, outcome } => {
+                let (began, Ok(outcome)) = (*began, outcome.try_recv()) else { return Ok(None) };
+                self.state = outcome.map_or_else(|error| self.note_failure(began, error), State::Done);
+                return self.poll(needed_since);
+            }
+        }
+        let (corpus, job, span) = (corpus.clone(), self.job.clone(), tracing::Span::current());
+        let (done, outcome) = mpsc::channel();
+        self.state = State::Indexing { began: Instant::now(), outcome };
+        thread::spawn(move || _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| job.spec(&manifest))));
+        Ok(None)
+    }
+
+    /// Why the last attempt failed, unless that was an outage which may pass, or a later one has succeeded.
+    pub fn failure(&self) -> Option<&str> {
+        let has_failed = match &self.state {
+            State::Failed { error, .. } => !error.is_transient(),
+            _ => false,
+        };
+        has_failed.then_some(&self.logged)
+    }
+
+    fn note_failure(&mut self, began: Instant, error: CorpusError) -> State {
+        if self.logged != error.to_string() {
+            self.logged = error.to_string();
+            tracing::warn!("this master can take a job over, but cannot begin one: {error}");
+        }
+        let retry_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
+        State::Failed { began, retry_at, error }
+    }
+}

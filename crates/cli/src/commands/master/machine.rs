@@ -1,0 +1,107 @@
+//! A master's state machine, joined to what runs beside it: the indexing, the forecast and etcd's lease.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use reshuffle_master::Master;
+use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_program::advice::Advice;
+use reshuffle_shell::ledger::etcd::Lease;
+use reshuffle_wire::{
+    control::{FromMaster, Order, Term, ToMaster},
+    message,
+};
+
+use super::founding::Indexer;
+
+const ADVISE_EVERY: Duration = Duration::from_millis(200);
+const LOOK_AT_THE_INDEXER_EVERY: Duration = Duration::from_millis(10);
+
+pub struct Running<'a> {
+    master: Master,
+    indexer: &'a mut Indexer,
+    advice: &'a mut Advice,
+    lease: Option<&'a Lease>,
+    /// From then on a corpus that cannot be indexed is an error, unless a record has been found.
+    needs_corpus_at: Option<Instant>,
+    advise_at: Time,
+}
+
+impl<'a> Running<'a> {
+    pub fn new(
+        master: Master,
+        indexer: &'a mut Indexer,
+        advice: &'a mut Advice,
+        lease: Option<&'a Lease>,
+        needs_corpus_at: Option<Instant>,
+    ) -> Self {
+        Self { master, indexer, advice, lease, needs_corpus_at, advise_at: Time::ZERO }
+    }
+
+    fn has_lost_the_lease(&self, out: &mut Outbox) -> bool {
+        let Some(cause) = self.lease.and_then(Lease::why_expired) else { return false };
+        out.actions.push(Action::Exit(Exit::Deposed(cause)));
+        true
+    }
+
+    fn lacks_settings(&self) -> bool {
+        self.master.spec().is_none() || self.master.needs_settings()
+    }
+
+    fn supply_settings(&mut self, out: &mut Outbox) {
+        let now = Instant::now();
+        if self.master.needs_settings() {
+            self.needs_corpus_at = Some(self.needs_corpus_at.map_or(now, |at| at.min(now)));
+        }
+        match self.indexer.poll(self.needs_corpus_at.filter(|&at| at <= now)) {
+            Ok(Some(spec)) => self.master.offer_settings(spec),
+            Ok(None) => {}
+            Err(line) => out.fail(line),
+        }
+    }
+}
+
+impl Machine for Running<'_> {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if self.has_lost_the_lease(out) {
+            return;
+        }
+        match self.indexer.failure() {
+            Some(line) if self.master.spec().is_none() && matches!(message::decode(&body), Ok(ToMaster::Init)) => {
+                let order = Order::Refused(format!("the master cannot found the job: {line}"));
+                out.send(link, &FromMaster { term: Term(0), order });
+            }
+            _ => self.master.receive(now, link, body, out),
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        self.master.closed(now, link, out);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if self.has_lost_the_lease(out) {
+            return now;
+        }
+        let mut poll_at = Time::MAX;
+        if self.lacks_settings() {
+            self.supply_settings(out);
+            poll_at = now + LOOK_AT_THE_INDEXER_EVERY;
+        }
+        poll_at = poll_at.min(self.master.poll(now, out));
+        if let Some(lease) = self.lease {
+            lease.renew_soon(self.master.should_yield(now));
+        }
+        if now >= self.advise_at {
+            self.advise_at = now + ADVISE_EVERY;
+            if let Some((spec, (members, disks))) = self.master.spec().zip(self.master.member_disks()) {
+                self.advice.update(spec, members, disks);
+            }
+        }
+        poll_at.min(self.advise_at)
+    }
+
+    fn vitals(&self, now: Time) -> Option<Vitals> {
+        self.master.vitals(now)
+    }
+}

@@ -1,0 +1,240 @@
+mod founding;
+mod identity;
+mod machine;
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use reshuffle_corpus::CorpusError;
+use reshuffle_master::{Master, MasterConfig, Saved};
+use reshuffle_node::Exit;
+use reshuffle_plan::Membership;
+use reshuffle_program::{
+    advice::Advice,
+    flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
+    host::{self, retry_while_disk_is_full},
+    indexing,
+    security::SecurityFlags,
+};
+use reshuffle_shell::{
+    Network,
+    ledger::{
+        FileLedger, LedgerThread, Storage,
+        etcd::{Candidate, Etcd, FolderCopy, Leadership, Lease},
+    },
+};
+use reshuffle_wire::{
+    access::Role,
+    control::{LaunchId, MasterId, RunId},
+};
+
+use self::{
+    founding::Indexer,
+    identity::{GivenCorpus, GivenFlags},
+    machine::Running,
+};
+use super::node;
+
+const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// An unnamed job has no `init` that could be refused. So a master that cannot index its corpus exits after this long,
+/// unless a worker has brought a record.
+const AWAIT_A_RECORD_FOR: Duration = Duration::from_secs(12);
+
+#[derive(clap::Args)]
+#[command(mut_arg("corpus", |flag| flag.required(false).required_unless_present("job")))]
+pub struct Args {
+    /// A name that no other master of the job has
+    #[arg(long, default_value = "m0", value_parser = flags::node_name)]
+    name: String,
+    #[command(flatten)]
+    job_name: JobNameFlag,
+    /// Where the job record is kept; with --etcd, a copy of it
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where the other nodes and operators reach it
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = flags::address)]
+    listen: String,
+    /// The first members are w0, w1 and so on
+    #[arg(long, value_name = "K", value_parser = flags::numbered_workers, required_unless_present = "members")]
+    workers: Option<Membership>,
+    /// The first members by name, separated by commas
+    #[arg(long, value_name = "NAMES", value_parser = flags::named_workers, conflicts_with = "workers")]
+    members: Option<Membership>,
+    /// The launch that it is started for, whose --members replace any others. `reshuffle run` gives this
+    #[arg(long, value_name = "ID", requires = "members", hide = true)]
+    launch: Option<LaunchId>,
+    #[command(flatten)]
+    etcd: EtcdFlag,
+    /// The job's name in etcd [default: --job, or else made from the corpus and settings]
+    #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
+    etcd_job: Option<String>,
+    #[command(flatten)]
+    corpus: node::CorpusFlags,
+    #[command(flatten)]
+    metrics: MetricsFlag,
+    #[command(flatten)]
+    job: JobFlags,
+    #[command(flatten)]
+    given: GivenFlags,
+    #[command(flatten)]
+    security: SecurityFlags,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
+    let etcd_urls = args.etcd.urls()?;
+    let address = node::listen(&mut network, &args.listen)?;
+    let ledger = host::retry_while_disk_is_full(|| Ok(FileLedger::lock(&args.dir)?))?;
+    reshuffle_monitor::endpoint::serve(&args.metrics, "master", &args.name, &network)?;
+    let unreadable = || format!("cannot use the job record in {}", args.dir.display());
+    let saved = ledger.load().with_context(unreadable)?;
+    let record = saved.as_ref().and_then(|saved| saved.holder.record());
+    let resolved = args.corpus.is_given().then(|| args.corpus.resolve()).transpose()?;
+    let corpus = resolved.map(|resolved| GivenCorpus::new(resolved, args.launch.is_some()));
+
+    let job = args.job.clone();
+    let config = MasterConfig {
+        incarnation: identity.incarnation,
+        id: MasterId::default(),
+        fresh_run: RunId::default(),
+        job: args.job_name.name().or(record.and_then(|record| record.payload.name.as_ref())).cloned(),
+        expected: args.given.expected(&args.job, args.job_name.name().is_some()),
+        members: args.workers.or(args.members).context("give --workers or --members")?,
+        launch: args.launch,
+        link: Arc::new(move |spec| job.link(spec)),
+        corpus: corpus.as_ref().map(GivenCorpus::paths).unwrap_or_default(),
+        evict_after: args.job.evict_after,
+        sealer: network.security().sealer(),
+    };
+    let mut node = MasterNode {
+        advice: Advice::start(&args.job, corpus.as_ref().map(|it| it.manifest_path().to_owned()))?,
+        indexer: Indexer::new(corpus.clone(), args.job.clone()),
+        config,
+        corpus,
+        knows_its_job: false,
+    };
+    if let Some(saved) = saved.as_ref().filter(|_| record.is_some()) {
+        node.check(saved)?;
+    }
+    retry_while_disk_is_full(|| ledger.post_address(address, identity.incarnation).with_context(unreadable))?;
+    if etcd_urls.is_empty() {
+        return node.lead_alone(network, ledger, &args.dir, address);
+    }
+
+    let name = match (args.etcd_job.or(node.config.job.as_ref().map(ToString::to_string)), record) {
+        (Some(name), _) => name,
+        (None, Some(record)) => Etcd::default_name(record.payload.spec.id()),
+        (None, None) => {
+            let corpus = node.corpus.as_ref().context("give --corpus or --job")?;
+            let index = || indexing::outlasting_outages(|| false, || corpus.index_or_recall());
+            Etcd::default_name(args.job.spec(&network.reject_callers_during(index)??).id())
+        }
+    };
+    let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
+    tracing::info!("the job's keys in etcd are under /reshuffle/{name}/");
+    let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
+    node.lead_when_elected(network, Candidate::new(etcd, args.name, args.launch, paths, copy))
+}
+
+/// What lasts from one of a master's times in office to the next.
+struct MasterNode {
+    config: MasterConfig,
+    corpus: Option<GivenCorpus>,
+    /// Its corpus has been held against a record.
+    knows_its_job: bool,
+    indexer: Indexer,
+    advice: Advice,
+}
+
+impl MasterNode {
+    /// Fails if what a ledger holds contradicts the flags. It may take as long as indexing does, once.
+    fn check(&mut self, saved: &Saved) -> Result<(), Exit> {
+        self.config.check(saved)?;
+        let Some(corpus) = self.corpus.as_ref().filter(|_| !self.knows_its_job) else { return Ok(()) };
+        corpus.check_against(saved).map_err(|error| Exit::Fatal(error.to_string()))?;
+        self.knows_its_job = saved.holder.record().is_some();
+        let goes_by_the_corpus = self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
+        if goes_by_the_corpus && self.config.expected.corpus.is_none() {
+            match corpus.index_or_recall() {
+                Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
+                Err(error) if !may_be_the_corpus_of_a_job(&error) => return Err(Exit::Fatal(error.to_string())),
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the state machine until it steps down or fails.
+    fn lead(&mut self, network: &mut Network, found: Saved, storage: impl Storage, lease: Option<&Lease>) -> Exit {
+        let config = MasterConfig {
+            id: MasterId(host::random() as u32),
+            fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
+            corpus: if self.corpus.is_some() { &self.config.corpus } else { &found.logbook.corpus }.clone(),
+            ..self.config.clone()
+        };
+        let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
+        let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
+        let ledger = Box::new(LedgerThread::start(storage, network.waker()));
+        match Master::new(config, Some(found), ledger, network.now()) {
+            Ok(master) => network
+                .run(&mut Running::new(master, &mut self.indexer, &mut self.advice, lease, needs_corpus_at))
+                .unwrap_or_else(|error| Exit::Fatal(error.to_string())),
+            Err(exit) => exit,
+        }
+    }
+
+    fn lead_alone(mut self, mut network: Network, mut ledger: FileLedger, dir: &Path, address: SocketAddr) -> Result<()> {
+        loop {
+            let exit = match self.load_folder(&mut ledger, dir, address) {
+                Ok(found) => self.lead(&mut network, found, ledger.clone(), None),
+                Err(exit) => exit,
+            };
+            step_down(&mut network, exit)?;
+        }
+    }
+
+    /// A disk that fails may work again, and a folder that was deleted is made anew, for the workers to restore.
+    fn load_folder(&mut self, ledger: &mut FileLedger, dir: &Path, address: SocketAddr) -> Result<Saved, Exit> {
+        let failed = |error: io::Error| {
+            let line = format!("cannot use the job record in {}: {error}", dir.display());
+            if error.kind() == io::ErrorKind::Unsupported { Exit::Fatal(line) } else { Exit::Deposed(line) }
+        };
+        if ledger.is_lost() {
+            let anew = FileLedger::lock(dir).map_err(|error| Exit::Deposed(error.to_string()))?;
+            anew.post_address(address, self.config.incarnation).map_err(failed)?;
+            *ledger = anew;
+        }
+        let saved = ledger.load().map_err(failed)?.unwrap_or_default();
+        self.check(&saved).map(|()| saved)
+    }
+
+    fn lead_when_elected(mut self, mut network: Network, mut candidate: Candidate) -> Result<()> {
+        loop {
+            let won = network.reject_callers_during(|| candidate.win(&mut |saved| self.check(saved)))?;
+            let Leadership { lease, ledger, found } = won?;
+            let exit = self.lead(&mut network, found, ledger, Some(&lease));
+            drop(lease);
+            step_down(&mut network, exit)?;
+        }
+    }
+}
+
+/// Whether a corpus that a job began with can come to give this error, as opposed to a mistake in the flags.
+fn may_be_the_corpus_of_a_job(error: &CorpusError) -> bool {
+    error.is_of_a_partial_copy() || error.is_transient() || matches!(error, CorpusError::Unusable { .. })
+}
+
+fn step_down(network: &mut Network, exit: Exit) -> Result<()> {
+    match exit {
+        Exit::Fatal(line) => return Err(anyhow!(line)),
+        Exit::Deposed(cause) => tracing::warn!("stepped down: {cause}"),
+    }
+    Ok(network.reject_callers_during(|| thread::sleep(STAND_AGAIN_AFTER))?)
+}

@@ -1,0 +1,117 @@
+//! How a sender comes by the job's manifest. Nothing restarts a node that has exited over its input, and a mount or a
+//! file may come back. So it waits for whatever is wrong with the corpus, and tells the masters why.
+
+use std::{
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_program::{corpus::CorpusSpec, indexing};
+use reshuffle_shell::{operator, security::Security};
+use reshuffle_wire::{
+    control::{Order, ToMaster},
+    record::JobName,
+    status::CorpusPaths,
+};
+
+const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const CALL_EVERY: Duration = Duration::from_secs(1);
+
+type Digest = [u8; 32];
+
+pub struct ManifestSearch {
+    pub corpus: CorpusSpec,
+    pub path: PathBuf,
+    pub job: Option<JobName>,
+    pub sender: String,
+    pub masters: Vec<String>,
+    pub security: Security,
+}
+
+impl ManifestSearch {
+    /// Any manifest of the corpus. A master will say if it is not the job's.
+    pub fn first(&self) -> Result<Manifest> {
+        // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
+        match Manifest::open(&self.path) {
+            Ok(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
+            Err(_) => self.make(None),
+        }
+    }
+
+    /// Makes the manifest that the masters want or, while none says, the one that is `wanted`. Fails only over flags.
+    pub fn make(&self, mut wanted: Option<Digest>) -> Result<Manifest> {
+        self.corpus.location.refuse_path_inside("manifest", &self.path)?;
+        let mut logged = String::new();
+        loop {
+            let began = Instant::now();
+            let problem = match self.try_to_make(wanted) {
+                Ok(Some(manifest)) => return Ok(manifest),
+                Ok(None) => format!(
+                    "{} has other samples than the job began with; put the corpus back, or correct --corpus",
+                    self.corpus.location
+                ),
+                Err(error) if is_a_mistake_in_the_flags(&error) => return Err(error.into()),
+                Err(error) => error.to_string(),
+            };
+            if problem != logged {
+                tracing::warn!("waiting for the corpus: {problem}");
+            }
+            wanted = self.rest(&problem, wanted, began.elapsed())?;
+            logged = problem;
+        }
+    }
+
+    fn try_to_make(&self, wanted: Option<Digest>) -> Result<Option<Manifest>, CorpusError> {
+        let Some(digest) = wanted else {
+            return indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options()).map(Some);
+        };
+        let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
+        // A node that shares the path, or an operator, may have put it in place.
+        let is_sound = |it: &Manifest| it.digest() == digest && it.verify().is_ok();
+        Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
+    }
+
+    /// Reports the problem for as long as an attempt takes, which may be a listing of the whole corpus. Returns what
+    /// is wanted by then.
+    fn rest(&self, problem: &str, wanted: Option<Digest>, time: Duration) -> Result<Option<Digest>> {
+        let until = Instant::now() + time;
+        loop {
+            if let Some((digest, paths)) = self.ask_the_masters(problem) {
+                let (ours, theirs) = (self.corpus.selection.to_string(), paths.unwrap_or_default().selection);
+                ensure!(
+                    theirs.is_empty() || theirs == ours,
+                    "this sender reads another corpus than its job, which has `{theirs}`, not `{ours}`; give the same \
+                     settings"
+                );
+                if wanted != Some(digest) {
+                    return Ok(Some(digest));
+                }
+            }
+            thread::sleep(CALL_EVERY);
+            if Instant::now() >= until {
+                return Ok(wanted);
+            }
+        }
+    }
+
+    fn ask_the_masters(&self, problem: &str) -> Option<(Digest, Option<CorpusPaths>)> {
+        let question = ToMaster::AskCorpus { job: self.job.clone(), name: self.sender.clone(), problem: problem.into() };
+        let answers = operator::ask_all(&self.masters, &question, &self.security, MASTERS_ANSWER_WITHIN);
+        answers.into_iter().find_map(|answer| match answer {
+            Ok(Order::OtherCorpus { corpus, paths, .. }) => Some((corpus, paths)),
+            _ => None,
+        })
+    }
+}
+
+fn is_a_mistake_in_the_flags(error: &CorpusError) -> bool {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    match error {
+        CorpusError::Write { cause, .. } => !matches!(cause.kind(), StorageFull | QuotaExceeded),
+        CorpusError::OtherSelection { .. } | CorpusError::OtherVersion { .. } | CorpusError::BadManifest { .. } => true,
+        _ => false,
+    }
+}
