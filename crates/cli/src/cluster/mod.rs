@@ -177,7 +177,12 @@ impl Cluster {
         launch_master(self, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&self.manifest);
-        self.await_status(|status| status.spec.as_ref() == Some(&spec)).inspect_err(|_| {
+        let accepted = self.await_status(|status| status.spec.is_some()).and_then(|status| {
+            let run = self.folder.path.display();
+            ensure!(status.spec == Some(spec), "etcd has another job for {run}; put its corpus back, or give a new --dir");
+            Ok(())
+        });
+        accepted.inspect_err(|_| {
             _ = description_before.and_then(|before| overwrite(&self.folder.description(), &before));
         })?;
         for number in 1..self.masters.len() {

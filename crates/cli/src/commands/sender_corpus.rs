@@ -44,10 +44,11 @@ impl ManifestSearch {
     /// Makes the manifest that the masters want or, while none says, the one that is `wanted`. Fails only over flags.
     pub fn make(&self, mut wanted: Option<Digest>) -> Result<Manifest> {
         self.corpus.location.refuse_path_inside("manifest", &self.path)?;
+        let rejected = Manifest::open(&self.path).ok().map(|manifest| manifest.digest());
         let mut logged = String::new();
         loop {
             let began = Instant::now();
-            let problem = match self.try_to_make(wanted) {
+            let problem = match self.try_to_make(wanted, rejected) {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => format!(
                     "{} has other samples than the job began with; put the corpus back, or correct --corpus",
@@ -64,13 +65,14 @@ impl ManifestSearch {
         }
     }
 
-    fn try_to_make(&self, wanted: Option<Digest>) -> Result<Option<Manifest>, CorpusError> {
+    /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.
+    fn try_to_make(&self, wanted: Option<Digest>, rejected: Option<Digest>) -> Result<Option<Manifest>, CorpusError> {
         let Some(digest) = wanted else {
             return indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options()).map(Some);
         };
         let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
         // A node that shares the path, or an operator, may have put it in place.
-        let is_sound = |it: &Manifest| it.digest() == digest && it.verify().is_ok();
+        let is_sound = |it: &Manifest| it.digest() == digest && rejected != wanted;
         Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
     }
 

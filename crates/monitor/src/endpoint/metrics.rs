@@ -188,7 +188,7 @@ impl Page {
 
     fn follower(&mut self, Follower { has_master, term, worker, .. }: &Follower) {
         self.gauge("node_has_master", "1 while a master answers", (*has_master).into());
-        self.gauge("node_term", "The newest term that this node has seen", *term as f64);
+        self.gauge("node_term", "The newest term that this node has seen", term.0 as f64);
         let Some(report) = worker else { return };
         self.gauge(
             "node_disk_used_bytes",

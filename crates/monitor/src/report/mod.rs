@@ -12,12 +12,12 @@ use reshuffle_wire::status::{EpochFigures, EventKind, Status};
 
 use self::plot::{Axis, Scale, Series};
 use crate::{
-    overview::{Steady, describe_job, has_peers, time_of},
+    overview::{Steady, describe_job, describe_size, has_peers, time_of},
     palette::{BLUE, GREEN, ORANGE, RED},
 };
 
 pub fn render(status: &Status) -> Result<String> {
-    let (sizes, corpus) = (&status.spec.sizes, &status.corpus.location);
+    let corpus = &status.corpus.location;
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -29,7 +29,7 @@ pub fn render(status: &Status) -> Result<String> {
             }
             body {
                 h1 { "reshuffle report" }
-                p { (corpus) ": " (sizes.samples()) " samples, " (show_bytes(sizes.bytes())) }
+                p { (corpus) ": " (describe_size(status)) }
                 p { (describe_job(status)) }
                 @if let Some(why) = status.next.as_ref().and_then(|next| next.blocked.as_ref()) {
                     p.fault { b { "The job waits for you: " } (why) }
