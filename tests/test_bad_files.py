@@ -259,7 +259,6 @@ def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):
     whole = sound[:4096] + rest.tobuf(tarfile.GNU_FORMAT) + b"y" * rest.size + bytes(1024)
     assert whole[:4096].ljust(len(whole), b"\0") == sound
     assert_refused(plan_of(folder), folder / "0.tar", "zeros")
-    assert indexed(folder, "--corpus-rules", "0.1.0")[0] == 1
     (other := folder / "whole").mkdir()
     (other / "0.tar").write_bytes(whole)
     assert indexed(other)[0] == 2

@@ -82,9 +82,8 @@ def test_a_sample_from_a_shard_splits_into_its_fields(up, tmp_path, tar_format):
                 entry.size = len(data)
                 shard.addfile(entry, io.BytesIO(data))
     visible = {stem: fields for stem, fields in samples.items() if stem != ".hidden"}
-    for rules, expected in [("current", visible), ("0.1.0", samples)]:
-        got = contents(up(1, "--corpus-rules", rules, corpus=folder).epoch(0)["w0"])
-        assert {key.removeprefix("0.tar/"): reshuffle.fields(it) for key, it in got.items()} == expected
+    got = contents(up(1, corpus=folder).epoch(0)["w0"])
+    assert {key.removeprefix("0.tar/"): reshuffle.fields(it) for key, it in got.items()} == visible
     with pytest.raises(ValueError, match="not from a tar shard"):
         reshuffle.fields(b"plain")
 

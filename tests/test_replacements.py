@@ -411,32 +411,6 @@ def test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before
     assert exit_code_within(30, sender) == 2
 
 
-def test_a_sender_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, tmp_path):
-    cluster = up(3, *NO_SPARE)
-    cluster.epoch(0)
-    undo = add_a_file(corpus, tmp_path / "corpus")
-    set_flag(cluster, "s0", "--manifest", manifest := tmp_path / "own.manifest")
-    with open(f"{manifest}.other-rules.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        restart(cluster, "s0")
-        wait_until(lambda: has_open(cluster.nodes["s0"]["pid"], lock.name), "s0 tries the other rules")
-        undo()
-    assert_goes_on(cluster, "s0", corpus)
-
-
-def test_a_master_goes_on_if_the_corpus_is_put_back_while_it_tries(up, corpus, tmp_path):
-    cluster = up(3, *NO_SPARE)
-    cluster.epoch(0)
-    undo = add_a_file(corpus, tmp_path / "corpus")
-    set_flag(cluster, "m0", "--manifest", manifest := tmp_path / "own.manifest")
-    with open(f"{manifest}.other-rules.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        restart(cluster, "m0")
-        wait_until(lambda: has_open(cluster.nodes["m0"]["pid"], lock.name), "m0 tries the other rules")
-        undo()
-    assert_goes_on(cluster, "m0", corpus)
-
-
 def test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)

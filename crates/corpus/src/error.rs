@@ -9,7 +9,7 @@ use std::{
 use reshuffle_plan::SampleId;
 use reshuffle_samples::{ReadError, Recovery};
 
-use crate::{Rules, key::printable};
+use crate::key::printable;
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
@@ -49,11 +49,6 @@ pub enum CorpusError {
         shown(path), found.escape_ascii(), ours.escape_ascii()
     )]
     OtherVersion { path: PathBuf, found: u8, ours: u8 },
-
-    /// The corpus was indexed under other rules, and these refuse it or give other samples. `cause` ends in
-    /// the remedy for a new job.
-    #[error("{cause}; {}", if *wanted == Rules::Current { Rules::REMEDY } else { "or drop --corpus-rules" })]
-    OtherRules { cause: String, wanted: Rules },
 
     /// The selections are given as flags.
     #[error(
@@ -117,19 +112,6 @@ impl CorpusError {
                 | Self::Changed { .. }
                 | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK, .. }
         )
-    }
-
-    /// The same error, for a corpus that was taken under other rules than those `wanted`.
-    pub fn after_change_of_rules(self, wanted: Rules) -> Self {
-        let cause = match self {
-            Self::Changed { name, .. } => format!(
-                "{name} no longer gives the samples and labels that it was indexed with; start a new job in another \
-                 --dir, with a new manifest"
-            ),
-            Self::Unusable { .. } | Self::Empty { .. } | Self::Write { .. } => self.to_string(),
-            other => return other,
-        };
-        Self::OtherRules { cause, wanted }
     }
 
     pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {

@@ -38,11 +38,13 @@ mod synthetic;
 
 pub use error::{Change, CorpusError};
 pub use index::{IndexOptions, Strays, check_files, index, remake, setting_aside, take_back};
-pub use location::{Location, default_manifest_path, default_staging_root, staging_path};
+pub use location::{
+    Location, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
+};
 pub use manifest::Manifest;
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::open;
-pub use selection::{Format, Rules, Selection, TokenWindow};
+pub use selection::{Format, Selection, TokenWindow};
 pub use staging::stage;
 pub use synthetic::Synthetic;

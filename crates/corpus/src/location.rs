@@ -11,7 +11,7 @@ use std::{
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{CorpusError, ObjectUrl, Rules, Selection, Synthetic, error::shown};
+use crate::{CorpusError, ObjectUrl, Selection, Synthetic, error::shown, manifest};
 
 /// Written `PATH`, a URL such as `s3://bucket/prefix`, or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
@@ -70,7 +70,17 @@ impl Location {
 
 /// Where `reshuffle index` leaves a corpus's manifest, and where a job looks for it.
 pub fn default_manifest_path(location: &Location, selection: &Selection) -> PathBuf {
-    cache().join("manifests").join(format!("{}.manifest", local_name(location, selection)))
+    cached_manifest_path(location, selection, manifest::VERSION)
+}
+
+/// Where earlier versions left theirs, latest first. A job that one of them began may need it.
+pub fn earlier_manifest_paths(location: &Location, selection: &Selection) -> Vec<PathBuf> {
+    let versions = (manifest::FIRST_VERSION..manifest::VERSION).rev();
+    versions.map(|version| cached_manifest_path(location, selection, version)).collect()
+}
+
+fn cached_manifest_path(location: &Location, selection: &Selection, version: u8) -> PathBuf {
+    cache().join("manifests").join(format!("{}.manifest", local_name(location, selection, version)))
 }
 
 /// The default of `--staging`.
@@ -80,8 +90,8 @@ pub fn default_staging_root() -> PathBuf {
 
 /// The folder under `root` for one corpus's staged files. Staging deletes files there, but nowhere else.
 pub fn staging_path(root: &Path, location: &Location, selection: &Selection) -> PathBuf {
-    // Copies are named by their contents, so those that 0.1.0 made serve under any rules.
-    root.join(local_name(location, &selection.under(Rules::First)))
+    // Copies are named by their contents, so all versions share one folder.
+    root.join(local_name(location, selection, manifest::FIRST_VERSION))
 }
 
 fn cache() -> PathBuf {
@@ -90,12 +100,12 @@ fn cache() -> PathBuf {
 }
 
 /// Each selection and each version of the format has its own, so that unlike jobs can share a cache.
-fn local_name(location: &Location, selection: &Selection) -> String {
+fn local_name(location: &Location, selection: &Selection, version: u8) -> String {
     let mut hasher = blake3::Hasher::new();
     hasher
         .update(location.absolute().to_string().as_bytes())
         .update(&selection.identity())
-        .update(&[selection.rules.version()]);
+        .update(&[version]);
     if let Location::Objects(_) = location {
         // Two stores may each have a bucket of this name.
         for variable in STORE_VARIABLES {

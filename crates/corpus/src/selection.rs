@@ -20,22 +20,7 @@ pub struct Selection {
     /// Needed by [`Format::Tokens`], and refused by the others.
     pub window: Option<TokenWindow>,
     /// Globs for files that are training data, though their names say otherwise.
-    // This and the next are not in 0.1.0's layout, so the manifest keeps them apart.
-    #[serde(skip)]
     pub train_on: BTreeSet<String>,
-    #[serde(skip)]
-    pub rules: Rules,
-}
-
-/// The value of `--corpus-rules`: by which release's rules files become samples.
-///
-/// It is no part of a job's identity. Where both give the same samples, they make the same job.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Rules {
-    /// Those of 0.1.0, which let in stale, held-out and junk samples. Only so can a job that began on such keep its slices.
-    First,
-    #[default]
-    Current,
 }
 
 /// The value of `--format`.
@@ -66,18 +51,12 @@ pub struct TokenWindow {
 impl Selection {
     /// The flags that give this selection, for a command line.
     pub fn to_args(&self) -> Vec<String> {
-        let rules = (self.rules == Rules::First).then(|| ("corpus-rules", self.rules.to_string()));
-        self.flags().into_iter().chain(rules).map(|(flag, value)| format!("--{flag}={value}")).collect()
-    }
-
-    pub(crate) fn under(&self, rules: Rules) -> Self {
-        Self { rules, ..self.clone() }
+        self.flags().into_iter().map(|(flag, value)| format!("--{flag}={value}")).collect()
     }
 
     /// Bytes that tell this selection from any other, for the digest and the cache. The default has none.
     pub(crate) fn identity(&self) -> Vec<u8> {
-        let settings = self.under(Rules::Current);
-        if settings == Self::default() { Vec::new() } else { settings.to_args().join("\0").into() }
+        if *self == Self::default() { Vec::new() } else { self.to_args().join("\0").into() }
     }
 
     /// All that decides the samples of one file. Earlier results for a file hold while this is the same.
@@ -150,41 +129,6 @@ impl FromStr for Format {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let known = Self::ALL.into_iter().find(|format| format.name() == name);
         known.ok_or("use auto, files, tar, parquet, arrow, jsonl, mds or tokens")
-    }
-}
-
-impl Rules {
-    /// Ends an error that may only be due to the change of rules.
-    pub const REMEDY: &str = "if 0.1.0 began the job, `--corpus-rules 0.1.0` keeps its samples and slices";
-
-    /// Of the manifest's format, as a digit. So a manifest never passes for one made under other rules.
-    pub(crate) fn version(self) -> u8 {
-        match self {
-            Self::First => b'5',
-            Self::Current => b'6',
-        }
-    }
-
-    pub(crate) fn of_version(version: u8) -> Option<Self> {
-        [Self::First, Self::Current].into_iter().find(|rules| rules.version() == version)
-    }
-}
-
-impl fmt::Display for Rules {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::First => "0.1.0",
-            Self::Current => "current",
-        })
-    }
-}
-
-impl FromStr for Rules {
-    type Err = &'static str;
-
-    fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let known = [Self::First, Self::Current].into_iter().find(|rules| rules.to_string() == name);
-        known.ok_or("use 0.1.0 or current")
     }
 }
 

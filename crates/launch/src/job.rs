@@ -96,8 +96,8 @@ impl Request {
         if !meant.iter().all(|earlier| can_resume(earlier)) {
             bail!(
                 "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
-                 give --new-job to delete that job and train on what is there; if 0.1.0 began that job, give \
-                 --corpus-rules 0.1.0"
+                 give --new-job to delete that job and train on what is there; {}",
+                reshuffle_program::indexing::IF_BEGUN_EARLIER
             );
         }
         meant.dedup_by_key(|earlier| earlier.job);

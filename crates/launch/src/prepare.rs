@@ -404,14 +404,8 @@ impl Launch {
         }
         let path = self.manifest_path();
         let manifest = if self.args.manifest.is_some() {
-            match indexing::check_given(&corpus, &path) {
-                // Its rules cannot be tried on a corpus that is out of reach, and a job must be able to go on.
-                Err(CorpusError::NoCorpus { .. })
-                    if Manifest::open(&path)
-                        .is_ok_and(|given| earlier_jobs.iter().any(|it| self.resumes(it, &given))) => {}
-                outcome => outcome?,
-            }
             let manifest = Manifest::open(&path)?;
+            manifest.check_selection(&corpus.selection)?;
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
@@ -423,6 +417,15 @@ impl Launch {
                 &path,
                 &IndexOptions { refresh: true, ..corpus.index_options() },
             )?
+        } else if let Ok(kept) = Manifest::open(&self.folder.manifest())
+            && kept.is_of_an_earlier_version()
+            && kept.check_selection(&corpus.selection).is_ok()
+            && earlier_jobs
+                .iter()
+                .any(|it| self.resumes(it, &kept) && self.request().is_for(it.job, it.origin.as_ref()))
+        {
+            indexing::check_files(&corpus, &kept, Strays::Refuse, true)?;
+            kept
         } else {
             indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
                 CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
@@ -563,7 +566,7 @@ impl Launch {
 
     /// Keeps a copy of the manifest for the nodes.
     pub(super) fn keep(&self, manifest: &Manifest) -> Result<()> {
-        self.folder.keep_manifest(&self.manifest_path())?;
+        self.folder.keep_manifest(manifest.path())?;
         let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
         ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
         Ok(())

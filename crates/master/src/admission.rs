@@ -113,8 +113,7 @@ impl Master {
         match role {
             RoleInfo::Sender { corpus } if *corpus != spec.corpus => {
                 let line = format!(
-                    "sender {name} reads another corpus than the job's; give it the master's --corpus and \
-                     --corpus-rules, and `{}`",
+                    "sender {name} reads another corpus than the job's; give it the master's --corpus, and `{}`",
                     self.record.corpus.selection
                 );
                 let is_mistaken = *term_seen == 0 && self.hears_quorum(now);

@@ -209,8 +209,8 @@ impl Record {
 /// How a job that was found differs from the one that is wanted.
 pub fn difference(found: &JobSpec, wanted: &JobSpec) -> String {
     if found.corpus != wanted.corpus {
-        "its corpus is another, or has changed, or has other --format or --exclude, or 0.1.0 began it and it needs \
-         --corpus-rules 0.1.0"
+        "its corpus is another, or has changed, or has other --format or --exclude, or an earlier version began it \
+         and it needs that version's --manifest"
             .into()
     } else {
         format!("it has --seed {} --scheme {} --spare {}", found.seed, found.scheme, found.spare)

@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Rules, Selection, TokenWindow, default_manifest_path,
-    default_staging_root, staging_path,
+    Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
+    earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -46,12 +46,6 @@ pub struct SelectionFlags {
     /// With --format tokens: 2 for uint16, 4 for uint32 or int32
     #[arg(long, value_name = "BYTES", requires = "window")]
     token_bytes: Option<NonZeroU32>,
-    /// 0.1.0 goes on with a job that 0.1.0 began, on a corpus that is now refused or gives other samples
-    // `0.1.0` keeps an old job's samples and slices; the gain was not measured. Off, since it also keeps that
-    // release's mistakes, such as training on held-out data. Give it only to finish such a job. See
-    // journal/bug-held-out-data-was-trained-on.md.
-    #[arg(long, value_name = "RELEASE", default_value = "current")]
-    corpus_rules: Rules,
     /// Where senders unpack rows and compressed shards. A master that is given it stages as it indexes, for a
     /// sender on its machine [default: in the job's folder under `up` and `bench`, else in the user's cache]
     // A master that stages saves a second read of the storage: staged while indexing, it was read 1.000 times
@@ -73,7 +67,6 @@ impl SelectionFlags {
                 .zip(self.token_bytes)
                 .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
             train_on: self.train_on.iter().cloned().collect(),
-            rules: self.corpus_rules,
         };
         CorpusSpec { location: location.absolute(), selection, staging_root: self.staging.clone() }
     }
@@ -90,6 +83,10 @@ pub struct CorpusSpec {
 impl CorpusSpec {
     pub fn default_manifest_path(&self) -> PathBuf {
         default_manifest_path(&self.location, &self.selection)
+    }
+
+    pub fn earlier_manifest_paths(&self) -> Vec<PathBuf> {
+        earlier_manifest_paths(&self.location, &self.selection)
     }
 
     /// This corpus's folder under `--staging`, or in the user's cache.

@@ -10,9 +10,7 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{
-    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Rules, Selection, Strays,
-};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -20,6 +18,10 @@ use crate::{corpus::CorpusSpec, units::show_bytes};
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Ends an error about samples that are not a job's, which a record cannot tell from a change in indexing.
+pub const IF_BEGUN_EARLIER: &str = "if an earlier version began the job and its manifest is lost, make that with the \
+                                    same version's `reshuffle index`, and give it as --manifest";
 
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
 /// or damaged is bad input, unless `is_known` to be a job's.
@@ -57,16 +59,6 @@ pub fn index_again(
     reshuffle_corpus::setting_aside(path, || index(location, path, options)).inspect(|_| note_as_chosen(path))
 }
 
-/// Checks a manifest that the user has named. The corpus is read only if it was made under other rules.
-pub fn check_given(corpus: &CorpusSpec, path: &Path) -> Result<(), CorpusError> {
-    let manifest = Manifest::open(path)?;
-    manifest.check_selection(&corpus.selection)?;
-    if !manifest.follows(corpus.selection.rules) {
-        index(&corpus.location, path, &corpus.index_options())?;
-    }
-    Ok(())
-}
-
 /// Holds the corpus to a manifest that the user has named.
 pub fn check_files(
     corpus: &CorpusSpec,
@@ -74,21 +66,16 @@ pub fn check_files(
     strays: Strays,
     has_copies: bool,
 ) -> Result<(), CorpusError> {
-    let notes = corpus.default_manifest_path().with_added_extension("given");
     with_progress(|progress| {
-        reshuffle_corpus::check_files(&corpus.location, given, strays, has_copies, &notes, progress)
+        reshuffle_corpus::check_files(&corpus.location, given, strays, has_copies, progress).map(drop)
     })
 }
 
-/// Indexes for a launch, where an earlier one may have left its manifest at `earlier`. If that one went by other
-/// rules, a refusal says how its job can go on. If a change was indexed and then undone, that one holds again.
+/// Indexes for a launch, where an earlier one may have left its manifest at `earlier`.
+/// If a change was indexed and then undone, that one holds again.
 pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
-    let rules = corpus.selection.rules;
     index(&corpus.location, path, &corpus.index_options()).or_else(|error| {
         match (&error, Manifest::open(earlier)) {
-            (CorpusError::Unusable { .. }, Ok(earlier)) if !earlier.follows(rules) => {
-                Err(error.after_change_of_rules(rules))
-            }
             (CorpusError::Changed { .. }, Ok(earlier))
                 if Manifest::open(path).is_ok_and(|it| it.digest() != earlier.digest()) =>
             {
@@ -132,7 +119,7 @@ pub fn is_chosen(path: &Path) -> bool {
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    take_back(path, digest).or_else(|| remake_from_the_corpus(corpus, path, digest))
+    take_back(corpus, path, digest).or_else(|| remake_from_the_corpus(corpus, path, digest))
 }
 
 /// As [`remake`], but takes none that was set aside.
@@ -158,7 +145,7 @@ pub fn try_to_remake(
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
     let index = || index_if(corpus, path, |it| it.digest() == digest);
-    take_back(path, digest).map_or_else(index, |manifest| Ok(Some(manifest)))
+    take_back(corpus, path, digest).map_or_else(index, |manifest| Ok(Some(manifest)))
 }
 
 /// As [`remake`], but waits for a corpus that has changed to be put back.
@@ -168,16 +155,6 @@ pub fn await_remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Resul
         cause: "it has changed since the job began, and must be put back".into(),
     };
     outlasting_outages(|| true, || try_to_remake(corpus, path, digest)?.ok_or_else(has_changed))
-}
-
-/// Whether it is only `--corpus-rules` that keeps the corpus from giving this digest.
-pub fn is_given_by_other_rules(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> bool {
-    let rules = if corpus.selection.rules == Rules::First { Rules::Current } else { Rules::First };
-    let selection = Selection { rules, ..corpus.selection.clone() };
-    let options = IndexOptions { selection, refresh: true, has_begun: true, staging: None };
-    // This manifest stays, so that to ask again costs only a listing.
-    index(&corpus.location, &path.with_added_extension("other-rules"), &options)
-        .is_ok_and(|it| it.digest() == digest)
 }
 
 fn index_if(
@@ -190,10 +167,11 @@ fn index_if(
     })
 }
 
-/// The job's manifest, if another job's has taken its place at `path`.
-pub fn take_back(path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    let manifest =
-        reshuffle_corpus::take_back(path, digest).inspect_err(|error| tracing::warn!("{error}")).ok()??;
+/// The job's manifest, if another job's has taken its place at `path`, or an earlier version left it in the cache.
+pub fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
+    let manifest = reshuffle_corpus::take_back(path, digest, &corpus.earlier_manifest_paths())
+        .inspect_err(|error| tracing::warn!("{error}"))
+        .ok()??;
     tracing::warn!(
         "the corpus has been indexed again, but this job goes on with the samples that it began with"
     );

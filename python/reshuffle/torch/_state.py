@@ -106,7 +106,7 @@ def check_job(state: State, job: str) -> None:
     if state.get("job", job) != job:
         other_way = (
             "start the job with the corpus, --seed, --scheme and --spare that it had, "
-            "and with --corpus-rules 0.1.0 if 0.1.0 began it"
+            "and with its --manifest if files have been added or an earlier version began it"
         )
         raise _mismatch(state, "job", job, other_way)
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use reshuffle_corpus::{CorpusError, Location, Manifest, default_staging_root};
+use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{corpus::CorpusSpec, host, indexing, logging};
@@ -108,7 +108,7 @@ impl RunFolder {
                 .context("cannot copy the manifest into the job's folder")?;
             return Ok(Manifest::open(&own)?);
         };
-        let run = self.path.display();
+        let (run, options) = (self.path.display(), IndexOptions { has_begun: true, ..options });
         indexing::index(corpus, &own, &options).map_err(|error| match error {
             CorpusError::OtherSelection { made_with, wanted, .. } => anyhow!(
                 "{run} belongs to a job with `{made_with}`, not `{wanted}`; give the same settings, or another --dir"

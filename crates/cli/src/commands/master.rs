@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Rules};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest};
 use reshuffle_master::{Ledger, Master, MasterConfig, Standby};
 use reshuffle_node::{Exit, Time};
 use reshuffle_plan::{JobSpec, Membership};
@@ -93,13 +93,14 @@ pub fn run(args: Args) -> Result<()> {
     let open_manifest = || {
         let at_hand =
             Manifest::open(&manifest_path).ok().filter(|it| is_recorded(it) || args.launch.is_some());
-        let set_aside = || indexing::take_back(&manifest_path, recorded.as_ref()?.corpus);
+        let set_aside = || indexing::take_back(&corpus, &manifest_path, recorded.as_ref()?.corpus);
         if (vouches || args.launch.is_some())
             && let Some(manifest) = at_hand.or_else(set_aside)
         {
             return Ok(manifest);
         }
-        let options = IndexOptions { has_begun: recorded.is_some(), ..corpus.index_options() };
+        let has_begun = recorded.is_some() || args.corpus.names_a_manifest() && manifest_path.exists();
+        let options = IndexOptions { has_begun, ..corpus.index_options() };
         // With a manifest to guess by, a master that cannot vouch for it need not wait: see below.
         let has_one = Manifest::open(&manifest_path).is_ok();
         let can_guess = has_one && !vouches;
@@ -123,8 +124,11 @@ pub fn run(args: Args) -> Result<()> {
             let remake = || indexing::try_to_remake(&corpus, &manifest_path, job.corpus);
             match indexing::outlasting_outages(|| true, remake) {
                 Ok(Some(manifest)) => return Ok(manifest),
-                Ok(None) if !indexing::is_given_by_other_rules(&corpus, &manifest_path, job.corpus) => {
-                    tracing::warn!("the job record is of other samples; for a new job, give a new --dir");
+                Ok(None) => {
+                    tracing::warn!(
+                        "the job record is of other samples; for a new job, give a new --dir; {}",
+                        indexing::IF_BEGUN_EARLIER
+                    );
                     // Beside a manifest, each try costs only a listing.
                     let apart = manifest_path.with_added_extension("waiting");
                     _ = indexing::index(&corpus.location, &apart, &options);
@@ -132,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
                     return indexing::await_remake(&corpus, &manifest_path, job.corpus);
                 }
                 // Indexing finds that the corpus is back by now, or says why it is refused.
-                _ => {}
+                Err(_) => {}
             }
         }
         match (
@@ -143,10 +147,6 @@ pub fn run(args: Args) -> Result<()> {
             },
             &recorded,
         ) {
-            // The record does not say which release began the job.
-            (Err(error @ CorpusError::Unusable { .. }), _) if vouches => {
-                Err(error.after_change_of_rules(corpus.selection.rules))
-            }
             (Err(error @ CorpusError::Changed { .. }), Some(job)) => {
                 indexing::remake(&corpus, &manifest_path, job.corpus).ok_or(error)
             }
@@ -192,7 +192,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         !is_recorded(&manifest) || recorded.as_ref().is_some_and(|it| it.classes == manifest.classes()),
         "the corpus now has other classes than the job record; start a new job in another --dir; {}",
-        Rules::REMEDY
+        indexing::IF_BEGUN_EARLIER
     );
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     let spec = job.spec(&manifest);

@@ -50,7 +50,10 @@ pub fn run(args: Args) -> Result<()> {
     let (corpus, path) = args.corpus.resolve()?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-    let at_hand = Manifest::open(&path);
+    // One that an earlier version left in the cache may be the job's, and the master says if it is not.
+    let earlier = if args.corpus.names_a_manifest() { Vec::new() } else { corpus.earlier_manifest_paths() };
+    let at_hand =
+        earlier.iter().fold(Manifest::open(&path), |found, it| found.or_else(|_| Manifest::open(it)));
     let had_none = at_hand.is_err();
     let manifest = at_hand.or_else(|_| {
         let (mut has_begun, mut silent_at) = (false, None);
@@ -178,11 +181,6 @@ fn change_manifest(
     }
     if !is_the_jobs {
         return error;
-    }
-    if indexing::is_given_by_other_rules(corpus, path, digest) {
-        // Most corpora give one digest under both rules, so this one may just have been put back.
-        let is_back = matches!(indexing::outlasting_outages(|| false, remake), Ok(Some(_)));
-        return if is_back { start_again(&error) } else { error };
     }
     tracing::warn!("waiting for the corpus: {line}");
     thread::sleep(CALL_AGAIN_AFTER.max(began.elapsed()));

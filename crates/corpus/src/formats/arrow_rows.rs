@@ -4,8 +4,7 @@ use arrow_array::{Array, RecordBatch, cast::AsArray, downcast_dictionary_array, 
 use arrow_schema::{DataType, Field, Fields, Schema, TimeUnit};
 use reshuffle_compression::MAX_SAMPLE_BYTES;
 
-use super::{Context, error::FormatError, hive::PartitionValue, packed_row::PackedRow, sink::Sink};
-use crate::Rules;
+use super::{Context, Encoding, error::FormatError, hive::PartitionValue, packed_row::PackedRow, sink::Sink};
 
 const NANOSECONDS_A_DAY: i128 = 86_400_000_000_000;
 
@@ -17,12 +16,12 @@ pub struct Projection {
     pub description: String,
     /// Those that the file's path gives.
     partition: Vec<(String, PartitionValue)>,
-    rules: Rules,
+    encoding: Encoding,
 }
 
 impl Projection {
     pub fn new(schema: &Schema, context: Context, path: &[u8]) -> Result<Self, FormatError> {
-        let (columns, rules) = (&context.selection.columns, context.selection.rules);
+        let (columns, encoding) = (&context.selection.columns, context.encoding);
         let mut partition = context.partitioning.values(path);
         partition.retain(|(name, _)| schema.index_of(name).is_err());
         let names =
@@ -45,7 +44,7 @@ impl Projection {
             }
         }
         described.sort();
-        Ok(Self { indices, description: described.join(", "), partition, rules })
+        Ok(Self { indices, description: described.join(", "), partition, encoding })
     }
 }
 
@@ -90,7 +89,7 @@ impl<'a> RowWriter<'a> {
             self.row.map(batch.num_columns() + projection.partition.len());
             for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
                 self.row.text(field.name());
-                pack(field, column, index, projection.rules, &mut self.row)?;
+                pack(field, column, index, projection.encoding, &mut self.row)?;
             }
             for (name, value) in &projection.partition {
                 self.row.text(name);
@@ -112,7 +111,7 @@ fn pack(
     field: &Field,
     array: &dyn Array,
     index: usize,
-    rules: Rules,
+    encoding: Encoding,
     row: &mut PackedRow,
 ) -> Result<(), FormatError> {
     use DataType::*;
@@ -135,7 +134,7 @@ fn pack(
         Null => row.null(),
         _ if array.is_null(index) => row.null(),
         Boolean => row.boolean(array.as_boolean().value(index)),
-        Int8 if rules == Rules::Current && field.extension_type_name() == Some("arrow.bool8") => {
+        Int8 if encoding > Encoding::V1 && field.extension_type_name() == Some("arrow.bool8") => {
             row.boolean(value!(Int8Type) != 0);
         }
         Int8 => row.signed(value!(Int8Type)),
@@ -200,16 +199,16 @@ fn pack(
             );
         }
 
-        List(item) => pack_list(item, &array.as_list::<i32>().value(index), rules, row)?,
-        LargeList(item) => pack_list(item, &array.as_list::<i64>().value(index), rules, row)?,
-        ListView(item) => pack_list(item, &array.as_list_view::<i32>().value(index), rules, row)?,
-        LargeListView(item) => pack_list(item, &array.as_list_view::<i64>().value(index), rules, row)?,
-        FixedSizeList(item, _) => pack_list(item, &array.as_fixed_size_list().value(index), rules, row)?,
+        List(item) => pack_list(item, &array.as_list::<i32>().value(index), encoding, row)?,
+        LargeList(item) => pack_list(item, &array.as_list::<i64>().value(index), encoding, row)?,
+        ListView(item) => pack_list(item, &array.as_list_view::<i32>().value(index), encoding, row)?,
+        LargeListView(item) => pack_list(item, &array.as_list_view::<i64>().value(index), encoding, row)?,
+        FixedSizeList(item, _) => pack_list(item, &array.as_fixed_size_list().value(index), encoding, row)?,
         Struct(fields) => {
             row.map(fields.len());
             for (field, column) in fields.iter().zip(array.as_struct().columns()) {
                 row.text(field.name());
-                pack(field, column, index, rules, row)?;
+                pack(field, column, index, encoding, row)?;
             }
         }
         Map(..) => {
@@ -218,13 +217,13 @@ fn pack(
             for entry in 0..entries.len() {
                 pairs.list(entries.num_columns());
                 for (field, column) in entries.fields().iter().zip(entries.columns()) {
-                    pack(field, column, entry, rules, &mut pairs)?;
+                    pack(field, column, entry, encoding, &mut pairs)?;
                 }
             }
             row.encoded("map", pairs.bytes());
         }
         Dictionary(..) => downcast_dictionary_array!(
-            array => pack(field, array.values(), array.key(index).expect("it is not null"), rules, row)?,
+            array => pack(field, array.values(), array.key(index).expect("it is not null"), encoding, row)?,
             _ => unreachable!("it is a dictionary")
         ),
         Interval(_) | Union(..) | RunEndEncoded(..) => unreachable!("a projection refuses these"),
@@ -232,9 +231,14 @@ fn pack(
     Ok(())
 }
 
-fn pack_list(item: &Field, items: &dyn Array, rules: Rules, row: &mut PackedRow) -> Result<(), FormatError> {
+fn pack_list(
+    item: &Field,
+    items: &dyn Array,
+    encoding: Encoding,
+    row: &mut PackedRow,
+) -> Result<(), FormatError> {
     row.list(items.len());
-    (0..items.len()).try_for_each(|index| pack(item, items, index, rules, row))
+    (0..items.len()).try_for_each(|index| pack(item, items, index, encoding, row))
 }
 
 fn nanoseconds(unit: &TimeUnit) -> i128 {

@@ -3,8 +3,9 @@
 use percent_encoding::percent_decode;
 use serde::Serialize;
 
+use super::Encoding;
 use crate::{
-    Rules, Selection,
+    Selection,
     file_kind::{FileKind, folder_of},
 };
 
@@ -22,9 +23,9 @@ pub enum PartitionValue {
 
 impl Partitioning {
     /// `paths` are those of the whole corpus, sorted.
-    pub fn of<'a>(paths: impl Iterator<Item = &'a [u8]>, selection: &Selection) -> Self {
+    pub fn of<'a>(paths: impl Iterator<Item = &'a [u8]>, selection: &Selection, encoding: Encoding) -> Self {
         let has_columns = |path: &&[u8]| {
-            selection.rules == Rules::Current
+            encoding > Encoding::V1
                 && matches!(FileKind::of(path, selection.format), FileKind::Parquet | FileKind::Arrow)
         };
         let mut columns = Vec::<(String, bool)>::new();

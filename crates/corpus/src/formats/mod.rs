@@ -2,6 +2,7 @@
 
 mod arrow_ipc;
 mod arrow_rows;
+mod encoding;
 mod error;
 mod hive;
 mod input;
@@ -20,9 +21,10 @@ mod whole_file;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use encoding::Encoding;
 pub use error::FormatError;
 pub use hive::Partitioning;
-pub use input::Input;
+pub use input::{Input, read_pieces};
 pub use mds_index::{ListedFile, MdsIndex};
 pub use sink::{Extent, InPlace, Sink};
 
@@ -35,6 +37,9 @@ pub struct Context<'a> {
     pub partitioning: &'a Partitioning,
     /// What `index.json` says of an MDS shard.
     pub listed: Option<&'a ListedFile>,
+    pub encoding: Encoding,
+    /// A manifest has the file's samples, and its hashes will judge them. No check that came later may refuse it.
+    pub is_indexed: bool,
 }
 
 impl Context<'_> {
@@ -58,7 +63,7 @@ pub struct Found {
 
 /// Writes all the samples of a file to `sink`.
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Found, CorpusError> {
-    let Selection { format, ref columns, window, rules, .. } = *context.selection;
+    let Selection { format, ref columns, window, .. } = *context.selection;
     let kind = FileKind::of(&input.file.path, format);
     let divide = || {
         let mut found = Found::default();
@@ -67,9 +72,9 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::Arrow => found.schema = Some(arrow_ipc::divide(input, context, sink)?),
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => jsonl::divide(input.decompressed()?, columns, sink)?,
-            FileKind::Tar => found.left_out = tar::divide(input.reader(), rules, sink)?,
-            FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, rules, sink)?,
-            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), rules, sink)?,
+            FileKind::Tar => found.left_out = tar::divide(input.reader(), context, sink)?,
+            FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, context, sink)?,
+            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), sink)?,
             FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
         Ok(found)

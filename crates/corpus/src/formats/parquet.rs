@@ -27,7 +27,7 @@ const MAX_BATCH_ROWS: u64 = 256;
 
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
     let footer = read_footer(input)?;
-    let schema = parquet_types::schema(footer.file_metadata(), context.selection.rules)?;
+    let schema = parquet_types::schema(footer.file_metadata(), context.encoding)?;
     let projection = Projection::new(&schema, context, &input.file.path)?;
     let options = ArrowReaderOptions::new().with_schema(schema.into());
     let builder = ParquetPushDecoderBuilder::try_new_decoder_with_options(footer.into(), options)?;

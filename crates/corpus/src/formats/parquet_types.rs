@@ -11,12 +11,11 @@ use parquet::{
     schema::types::ColumnDescPtr,
 };
 
-use super::error::FormatError;
-use crate::Rules;
+use super::{Encoding, error::FormatError};
 
-pub fn schema(file: &FileMetaData, rules: Rules) -> Result<Schema, FormatError> {
+pub fn schema(file: &FileMetaData, encoding: Encoding) -> Result<Schema, FormatError> {
     let schema = parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?;
-    let mut walk = Walk { leaves: file.schema_descr().columns().iter(), rules };
+    let mut walk = Walk { leaves: file.schema_descr().columns().iter(), encoding };
     Ok(Schema::new(walk.fields(schema.fields(), written_schema(file).as_ref().map(Schema::fields))))
 }
 
@@ -31,7 +30,7 @@ fn written_schema(file: &FileMetaData) -> Option<Schema> {
 struct Walk<'a> {
     /// The file's columns that are yet to be visited.
     leaves: slice::Iter<'a, ColumnDescPtr>,
-    rules: Rules,
+    encoding: Encoding,
 }
 
 impl Walk<'_> {
@@ -71,21 +70,21 @@ impl Walk<'_> {
 
     fn leaf(&mut self, mut field: Field, written: Option<&DataType>) -> Field {
         use DataType::*;
-        let (column, is_current) = (self.leaves.next(), self.rules == Rules::Current);
+        let (column, as_pyarrow) = (self.leaves.next(), self.encoding > Encoding::V1);
         let is_int96 = column.is_some_and(|column| column.physical_type() == Type::INT96);
-        if is_current && column.is_some_and(|column| column.logical_type_ref() == Some(&LogicalType::Uuid)) {
+        if as_pyarrow && column.is_some_and(|column| column.logical_type_ref() == Some(&LogicalType::Uuid)) {
             field.metadata_mut().insert("ARROW:extension:name", "arrow.uuid");
         }
         let kind = match (field.data_type(), written) {
             // Views share the bytes of a value that a dictionary repeats, however often it does.
             (Utf8 | LargeUtf8, _) => Utf8View,
             (Binary | LargeBinary, _) => BinaryView,
-            (Timestamp(unit, Some(_)), _) if is_current && is_int96 => Timestamp(*unit, None),
-            (Timestamp(unit, Some(_)), Some(Dictionary(..))) if is_current => {
+            (Timestamp(unit, Some(_)), _) if as_pyarrow && is_int96 => Timestamp(*unit, None),
+            (Timestamp(unit, Some(_)), Some(Dictionary(..))) if as_pyarrow => {
                 Timestamp(*unit, Some("UTC".into()))
             }
             // The library drops the zone if the writer stored another unit than it had.
-            (Timestamp(unit, Some(_)), Some(Timestamp(_, zone @ Some(_)))) if is_current => {
+            (Timestamp(unit, Some(_)), Some(Timestamp(_, zone @ Some(_)))) if as_pyarrow => {
                 Timestamp(*unit, zone.clone())
             }
             _ => return field,

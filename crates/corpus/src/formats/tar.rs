@@ -8,9 +8,8 @@ use std::io::BufRead;
 use rustc_hash::FxHashSet;
 use tar::{EntryType, Header, PaxExtensions};
 
-use super::{error::FormatError, input::read_pieces, sink::Sink};
+use super::{Context, Encoding, error::FormatError, input::read_pieces, sink::Sink};
 use crate::{
-    Rules,
     error::REPLACE_OR_REPACK,
     file_kind::file_name,
     key::{self, SampleName, printable},
@@ -34,12 +33,13 @@ const REPACK: &str = "repack it from inside its folder with `tar --sort=name --d
                       --hard-dereference`, or make each tar one sample with --format files";
 
 /// Returns how many entries are no data.
-pub fn divide(reader: impl BufRead, rules: Rules, sink: &mut dyn Sink) -> Result<u64, FormatError> {
-    let mut shard = Shard { reader, rules, position: 0, archive_start: 0, zeros: 0, last_nonzero: 0 };
+pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<u64, FormatError> {
+    let Context { encoding, is_indexed, .. } = context;
+    let mut shard = Shard { reader, is_indexed, position: 0, archive_start: 0, zeros: 0, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     let (mut fields, mut left_out) = (FxHashSet::default(), 0);
     while let Some(member) = shard.next_file()? {
-        if rules == Rules::Current && is_junk(&member.name) {
+        if encoding > Encoding::V1 && is_junk(&member.name) {
             left_out += 1;
             let fits = |sample: &&mut Sample| {
                 sample.next() == member.offset
@@ -64,7 +64,7 @@ pub fn divide(reader: impl BufRead, rules: Rules, sink: &mut dyn Sink) -> Result
             let problem = format!("has the files of sample {} apart from each other", printable(stem));
             return Err(FormatError::refused(problem, REPACK));
         }
-        if rules == Rules::Current && !fields.insert(member.name[stem.len()..].to_ascii_lowercase()) {
+        if !is_indexed && !fields.insert(member.name[stem.len()..].to_ascii_lowercase()) {
             let problem = format!("has two entries named {}", printable(&member.name));
             return Err(FormatError::refused(problem, "write it again, with another key for each sample"));
         }
@@ -138,7 +138,8 @@ struct Overrides {
 
 struct Shard<R> {
     reader: R,
-    rules: Rules,
+    /// As in [`Context`].
+    is_indexed: bool,
     position: u64,
     /// Where the last of the tar files that were joined to make it starts.
     archive_start: u64,
@@ -178,7 +179,7 @@ impl<R: BufRead> Shard<R> {
         let ends_in = |record: u64| {
             length.is_multiple_of(record) && (END_MARKER_BYTES..END_MARKER_BYTES + record).contains(&zeros)
         };
-        if self.rules == Rules::First || records.into_iter().any(ends_in) {
+        if self.is_indexed || records.into_iter().any(ends_in) {
             return Ok(());
         }
         let start = end - zeros;

@@ -8,7 +8,7 @@ use super::{
     sink::Sink,
 };
 use crate::{
-    Rules, TokenWindow,
+    TokenWindow,
     file_kind::{FileKind, split_compression},
     key::SampleName,
 };
@@ -29,19 +29,14 @@ const CONTAINERS: [&[u8]; 9] = [
 ];
 
 /// Tokens after the last whole window are left out.
-pub fn divide(
-    input: Input,
-    window: TokenWindow,
-    rules: Rules,
-    sink: &mut dyn Sink,
-) -> Result<(), FormatError> {
+pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<(), FormatError> {
     let (mut reader, token_bytes) = (input.reader(), u64::from(window.token_bytes.get()));
     let first = reader.fill_buf()?;
     let is_packed = split_compression(&input.file.path).1.is_some()
         || input.file.path.ends_with(b".safetensors")
         || FileKind::by_name(&input.file.path) != FileKind::Whole
         || CONTAINERS.iter().any(|magic| first.starts_with(magic));
-    if is_packed && rules == Rules::Current {
+    if is_packed {
         let problem = "is compressed or in another format, and not a flat array of tokens";
         return Err(FormatError::refused(
             problem,

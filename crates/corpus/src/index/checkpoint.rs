@@ -14,7 +14,7 @@ use reshuffle_folder::{no_follow, refuse_planted};
 use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Selection,
-    manifest::beside,
+    manifest::{self, beside},
     seal::{seal, unseal},
 };
 
@@ -35,8 +35,7 @@ impl Checkpoint {
         selection: &Selection,
         mut logged: impl FnMut(IndexedFile),
     ) -> Result<Self, CorpusError> {
-        let settings =
-            (selection.within_a_file(), selection.rules.version(), reshuffle_compression::compressor());
+        let settings = (selection.within_a_file(), manifest::VERSION, reshuffle_compression::compressor());
         let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
         let path = beside(manifest_path, ".checkpoint");
         let file =

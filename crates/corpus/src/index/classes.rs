@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use reshuffle_plan::Classes;
 
 use super::held_out;
-use crate::{Rules, Selection, file_kind::FileKind, filter::Filter, source::File};
+use crate::{Selection, file_kind::FileKind, filter::Filter, source::File};
 
 /// The names go to every worker, and into its bookkeeping. So they may take only a little more than a fixed
 /// amount, which a corpus with a folder for each sample exceeds.
@@ -18,13 +18,12 @@ const MAX_BYTES: usize = 512 << 10;
 
 /// There are none unless every file is one sample, and the names are UTF-8 and few enough.
 pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes {
-    if files.iter().any(|file| FileKind::of(&file.path, selection.format) != FileKind::Whole) {
+    if !are_whole(files, selection) {
         return Classes::default();
     }
     let (split, training): (Vec<_>, Vec<_>) =
         files.iter().map(|file| &file.path[..]).partition(|path| validation.matches(path));
     let names_at = |depth| BTreeSet::from_iter(training.iter().filter_map(|path| folder(path, depth)));
-    let is_current = selection.rules == Rules::Current;
     // Whether the folders at a depth only say which split a file is of, or hold all the corpus.
     let is_above_classes = |depth| {
         let names = names_at(depth);
@@ -32,7 +31,7 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
         let has_training = names.iter().any(|name| held_out::is_training(name));
         match names.len() {
             1 if !split.is_empty() => deeper > 0,
-            _ if !is_current || 2 * deeper <= training.len() => false,
+            _ if 2 * deeper <= training.len() => false,
             1 => has_training || !selection.exclude.is_empty() || !selection.train_on.is_empty(),
             _ if selection.train_on.is_empty() => names.iter().all(|name| held_out::is_training(name)),
             _ => names.iter().all(|name| held_out::names_a_split(name)),
@@ -45,9 +44,6 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
     let fit = |at: u32| {
         let found = || split.iter().filter_map(|path| folder(path, at));
         let classes = || found().filter(|it| names.contains(it));
-        if !is_current {
-            return (0, classes().count(), false);
-        }
         // The split's own folder is no class, even if a class has its name.
         let is_own = at < depth
             && BTreeSet::from_iter(found()).len() == 1
@@ -60,7 +56,7 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
     };
     let depths = (0..).take_while(|&at| split.iter().any(|path| folder(path, at).is_some()));
     // If none does, the training files' depth keeps the split's own folder from passing for a class.
-    let fallback = (is_current && !split.is_empty()).then_some(depth);
+    let fallback = (!split.is_empty()).then_some(depth);
     let validation_depth = depths.chain(fallback).max_by_key(|&at| (fit(at), Reverse(at))).unwrap_or(0);
 
     let joined = Vec::from_iter(names).join(&b'/');
@@ -68,6 +64,28 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
     let names =
         String::from_utf8(joined).ok().filter(|joined| joined.len() <= most_bytes).unwrap_or_default();
     Classes { names, depth, validation_depth }
+}
+
+/// Whether the classes lie at other depths than the plainest reading gives: the top folders, or with a split, the first
+/// at which the training files part. A manifest's digest covers the answer, so this must never change.
+pub fn is_relabelled(classes: &Classes, files: &[File], selection: &Selection, validation: &Filter) -> bool {
+    if !are_whole(files, selection) {
+        return false;
+    }
+    let (split, training): (Vec<_>, Vec<_>) =
+        files.iter().map(|file| &file.path[..]).partition(|path| validation.matches(path));
+    let names_at = |depth| BTreeSet::from_iter(training.iter().filter_map(|path| folder(path, depth)));
+    let is_shared = |at: u32| !split.is_empty() && names_at(at).len() == 1 && !names_at(at + 1).is_empty();
+    let depth = (0..).find(|&at| !is_shared(at)).expect("paths end");
+    let names = names_at(depth);
+    let found_at = |at: u32| split.iter().filter_map(move |path| folder(path, at));
+    let depths = (0..).take_while(|&at| found_at(at).next().is_some());
+    let fit = |&at: &u32| (found_at(at).filter(|it| names.contains(it)).count(), Reverse(at));
+    (classes.depth, classes.validation_depth) != (depth, depths.max_by_key(fit).unwrap_or(0))
+}
+
+fn are_whole(files: &[File], selection: &Selection) -> bool {
+    files.iter().all(|file| FileKind::of(&file.path, selection.format) == FileKind::Whole)
 }
 
 /// The folder in the path that has so many before it.

@@ -11,10 +11,10 @@ use super::{
     ranking, validation,
 };
 use crate::{
-    Change, CorpusError, IndexStage, Manifest, Rules, Selection,
+    Change, CorpusError, IndexStage, Manifest, Selection,
     file_kind::FileKind,
     filter::Filter,
-    formats::{Context, Input, Partitioning},
+    formats::{Context, Encoding, Input, Partitioning},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
@@ -38,13 +38,12 @@ pub fn index(
     let Listing { files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
         Listing::of(source, selection, meter)?;
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
-    let has_begun =
-        options.has_begun || !options.refresh && old.as_ref().is_some_and(|old| old.follows(selection.rules));
-    if !unmatched.is_empty() && selection.rules == Rules::Current && !has_begun {
+    let has_begun = options.has_begun || !options.refresh && old.is_some();
+    if !unmatched.is_empty() && !has_begun {
         let search = Filter::new("--exclude", &unmatched)?.into_search();
         if selection.exclude.len() > unmatched.len() {
             // They may match inside a folder that another glob has left out.
-            source.list(&search, selection.rules, &|_| {})?;
+            source.list(&search, &|_| {})?;
         }
         if let Some(glob) = search.unmatched().next() {
             let name = format!("--exclude '{}'", printable(glob.as_bytes()));
@@ -53,13 +52,11 @@ pub fn index(
         }
     }
     let validation = validation::filter(source.location(), selection, &files)?;
-    if selection.rules == Rules::Current {
-        let train_on = Filter::new("--train-on", &selection.train_on)?;
-        let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
-        held_out::refuse(source.location(), &files, selection.format, is_decided)?;
-    }
+    let train_on = Filter::new("--train-on", &selection.train_on)?;
+    let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
+    held_out::refuse(source.location(), &files, selection.format, is_decided)?;
     let classes = classes::of(&files, selection, &validation);
-    findings.is_relabelled = classes != classes::of(&files, &selection.under(Rules::First), &validation);
+    findings.is_relabelled = classes::is_relabelled(&classes, &files, selection, &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
         Ok(Some(known)) if !options.refresh => (known.clone(), Some(known)),
         Err(error) if !options.refresh => return Err(error),
@@ -71,16 +68,17 @@ pub fn index(
             return Err(source.changed(b"", Change::Modified));
         }
     }
-    // All rules make the same of a file that is one sample.
-    let under_other_rules = old.filter(|old| !old.follows(selection.rules));
-    if under_other_rules.is_some() {
-        known.retain(|path, _| FileKind::of(path, selection.format) == FileKind::Whole);
-    }
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
-    let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection);
-    let context =
-        |file: &File| Context { selection, partitioning: &partitioning, listed: listed.get(&file.path) };
+    let encoding = Encoding::default();
+    let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection, encoding);
+    let context = |file: &File| Context {
+        selection,
+        partitioning: &partitioning,
+        listed: listed.get(&file.path),
+        encoding,
+        is_indexed: false,
+    };
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let is_staged = |file: &File| FileKind::of(&file.path, selection.format).is_staged();
@@ -129,13 +127,9 @@ pub fn index(
         compressor: reshuffle_compression::compressor(),
         schema: schema.first.into_inner().map(|(_, schema)| schema),
         classes,
+        encoding,
         findings,
     };
-    // The same samples in another order are another job.
-    if under_other_rules.is_some() && !options.refresh && ranking::goes_by_stored_size(&indexed, &validation)
-    {
-        return Err(source.changed(b"", Change::Modified));
-    }
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
     }
@@ -147,8 +141,8 @@ pub fn index(
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.
 fn earlier_results(manifest: &Manifest, options: &IndexOptions) -> Result<ByPath, CorpusError> {
     let Origin::Files(files) = manifest.origin() else { return Ok(ByPath::default()) };
-    let is_comparable = files.selection.within_a_file().under(options.selection.rules)
-        == options.selection.within_a_file()
+    let is_comparable = !manifest.is_of_an_earlier_version()
+        && files.selection.within_a_file() == options.selection.within_a_file()
         && (files.staged.is_empty() || files.compressor == reshuffle_compression::compressor());
     if is_comparable || !options.refresh {
         IndexedFile::all_in(manifest, files)

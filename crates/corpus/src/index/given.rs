@@ -1,32 +1,35 @@
-//! Holds a corpus to a manifest that may have been made elsewhere, and is not to be replaced.
+//! Holds a corpus to a manifest that is not to be replaced. Any version may have made it, on any machine.
+//!
+//! The manifest says which files count and where their samples lie, so no check of today's indexing has a say.
 
-use std::path::Path;
+use std::{ffi::OsStr, io::BufRead, os::unix::ffi::OsStrExt, sync::atomic::AtomicBool};
 
 use super::{
     checkpoint::Checkpoint,
-    files::{compare_listing, passes, reuse},
+    files::{compare_listing, passes},
     indexed_file::{ByPath, IndexedFile},
-    listing::Listing,
+    listing::Survey,
 };
 use crate::{
-    Change, CorpusError, IndexProgress, IndexStage, Location, Manifest,
-    file_kind::{FileKind, Record},
-    formats::{Context, Input, Partitioning},
-    manifest::{Origin, beside},
+    Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, default_manifest_path,
+    file_kind::FileKind,
+    formats::{Context, Extent, FormatError, Input, read_pieces},
+    key::SampleName,
+    manifest::{Files, Origin, beside},
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{self, File, Storage},
+    source::{self, File, Source, Stamp, Storage},
 };
 
-/// What to make of a file that the manifest does not name.
+/// What to make of a file of data that the manifest does not name.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Strays {
     Ignore,
     Refuse,
 }
 
-/// Fails unless the manifest's files still give its samples. Reads only those whose stamps are new, and notes them
-/// beside `notes_path`, if it can, so that a copy of the corpus is read once.
+/// Fails unless the manifest's files still give its samples, and returns the full names of the strays. Reads only
+/// files whose stamps are new.
 ///
 /// Unless something `has_copies` of the samples, senders will read and check them all. Then this reads only tars,
 /// which can gain a sample or rename one and keep their size.
@@ -35,45 +38,78 @@ pub fn check_files(
     manifest: &Manifest,
     strays: Strays,
     has_copies: bool,
-    notes_path: &Path,
     progress: &(dyn Fn(IndexProgress) + Sync),
-) -> Result<(), CorpusError> {
+) -> Result<Vec<String>, CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
-        (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(()),
+        (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
         _ => return Err(manifest.of_another_corpus()),
     };
-    let (selection, expected) = (&indexed.selection, IndexedFile::all_in(manifest, indexed)?);
-    let counts = |file: &File| strays == Strays::Refuse || expected.contains_key(&file.path);
-    let is_seen = |file: &File| counts(file) || Record::of(&file.path).is_some();
-    let Listing { mut files, listed, .. } = Listing::among(source, selection, &meter, is_seen)?;
-    files.retain(counts);
-    compare_listing(source, &files, &expected)?;
+    let expected = IndexedFile::all_in(manifest, indexed)?;
+    let Survey { mut own, new } =
+        Survey::of(source, indexed, |file| expected.contains_key(&file.path), &meter)?;
+    add_unlisted(&mut own, location, &expected);
+    compare_listing(source, &own, &expected)?;
+    if let (Strays::Refuse, Some(stray)) = (strays, new.first()) {
+        return Err(source.changed(&stray.path, Change::Added));
+    }
+    own.retain(|file| {
+        let earlier = &expected[&file.path];
+        !is_known(file, earlier) && (has_copies || is_plain_tar(earlier))
+    });
+    read_and_compare(source, own, &expected, indexed, &meter)?;
+    Ok(new.iter().map(|file| source.name(&file.path)).collect())
+}
 
-    let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection);
-    let context =
-        |file: &File| Context { selection, partitioning: &partitioning, listed: listed.get(&file.path) };
-    let unknown = |files, known| reuse(files, known, |file| context(file).hash(&file.path)).1;
-    let mut files = unknown(files, expected.clone());
-    files.retain(|file| has_copies || FileKind::of(&file.path, selection.format) == FileKind::Tar);
+/// Adds the manifest's files that lie behind a link which listings no longer follow.
+fn add_unlisted(own: &mut Vec<File>, location: &Location, expected: &ByPath) {
+    let Location::Folder(folder) = location else { return };
+    let is_listed = |file: &File| own.binary_search_by(|it| it.path.cmp(&file.path)).is_ok();
+    let is_there = |file: &File| folder.join(OsStr::from_bytes(&file.path)).is_file();
+    let unlisted = expected.values().map(|it| &it.file).filter(|file| !is_listed(file) && is_there(file));
+    let unlisted =
+        unlisted.map(|it| File { path: it.path.clone(), stamp: Stamp::of_any_version(it.stamp.bytes) });
+    own.extend(Vec::from_iter(unlisted));
+    own.sort_by(|a, b| a.path.cmp(&b.path));
+}
+
+fn is_known(file: &File, earlier: &IndexedFile) -> bool {
+    earlier.file == *file && !file.stamp.version.is_empty()
+}
+
+fn is_plain_tar(file: &IndexedFile) -> bool {
+    let is_entry = |sample: &Extent| matches!(sample.name, SampleName::Stem(_));
+    FileKind::by_name(&file.file.path) == FileKind::Tar && file.samples.iter().all(is_entry)
+}
+
+/// Notes the files that pass in the user's cache, if it can, so that a copy of the corpus is read once.
+fn read_and_compare(
+    source: &dyn Source,
+    mut files: Vec<File>,
+    expected: &ByPath,
+    indexed: &Files,
+    meter: &ProgressMeter,
+) -> Result<(), CorpusError> {
     if files.is_empty() {
         return Ok(());
     }
-
-    let is_expected =
-        |now: &IndexedFile| expected.get(&now.file.path).is_some_and(|it| it.samples == now.samples);
-    let (lock, mut noted) = (meter.lock(&beside(notes_path, ".lock")).ok(), ByPath::default());
+    let selection = &indexed.selection;
+    let notes_path = beside(&default_manifest_path(source.location(), selection), ".given");
+    let (lock, mut noted) = (meter.lock(&beside(&notes_path, ".lock")).ok(), ByPath::default());
     let note = |earlier: IndexedFile| {
-        if is_expected(&earlier) {
+        if expected.get(&earlier.file.path).is_some_and(|it| it.samples == earlier.samples) {
             noted.insert(earlier.file.path.clone(), earlier);
         }
     };
-    let notes = lock.as_ref().and_then(|_| Checkpoint::open(notes_path, selection, note).ok());
-    let files = unknown(files, noted);
+    let notes = lock.as_ref().and_then(|_| Checkpoint::open(&notes_path, selection, note).ok());
+    files.retain(|file| !noted.get(&file.path).is_some_and(|earlier| is_known(file, earlier)));
+
+    let partitioning = indexed.partitioning();
     let check = |file: File| {
-        let now = IndexedFile::read(Input::new(source, &file, &meter), context(&file), None)?;
-        if !is_expected(&now) {
+        let earlier = &expected[&file.path];
+        let now = read_again(Input::new(source, &file, meter), earlier, indexed.context(&partitioning))?;
+        if now.samples != earlier.samples {
             return Err(source.changed(&file.path, Change::Modified));
         }
         if let Some(notes) = notes.as_ref().filter(|_| !now.file.stamp.version.is_empty()) {
@@ -85,6 +121,37 @@ pub fn check_files(
     meter.begin(IndexStage::Hashing, files.len() as u64, files.iter().map(|file| file.stamp.bytes).sum());
     for (threads, files) in passes(source, files, selection) {
         on_threads(threads, files, check)?;
+    }
+    Ok(())
+}
+
+/// What a file now has in place of its `earlier` samples.
+fn read_again(input: Input, earlier: &IndexedFile, context: Context) -> Result<IndexedFile, CorpusError> {
+    if is_plain_tar(earlier) || earlier.copy.is_some_and(|copy| copy.bytes > 0) {
+        return IndexedFile::read(input, context, None);
+    }
+    let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
+    let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
+    let mut now = IndexedFile { file: file.clone(), ..earlier.clone() };
+    hash_ranges(watched.reader(), &mut now.samples)
+        .map_err(|error| error.about(source.name(&file.path), FileKind::Whole))?;
+    if is_in_question.into_inner() {
+        now.file.stamp.version.clear();
+    }
+    Ok(now)
+}
+
+/// `samples` are in the order in which they lie in the file.
+fn hash_ranges(mut reader: impl BufRead, samples: &mut [Extent]) -> Result<(), FormatError> {
+    let mut position = 0;
+    for sample in samples {
+        let mut hasher = blake3::Hasher::new();
+        read_pieces(&mut reader, sample.offset.saturating_sub(position), |_| Ok(()))?;
+        read_pieces(&mut reader, sample.size, |piece| {
+            hasher.update(piece);
+            Ok(())
+        })?;
+        (sample.hash, position) = (hasher.finalize().into(), sample.offset + sample.size);
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::records::{self, Listed};
 use crate::{
-    CorpusError, Format, IndexStage, Rules, Selection,
+    CorpusError, Format, IndexStage, Selection,
     file_kind::{FileKind, Record, extension, file_name, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
@@ -50,8 +50,7 @@ impl<'a> Sieve<'a> {
     }
 
     fn is_marked(&self, path: &[u8], among_rows: bool) -> bool {
-        (among_rows || self.selection.rules == Rules::Current)
-            && marks(path, among_rows).any(|mark| !self.train_on.names(mark))
+        marks(path, among_rows).any(|mark| !self.train_on.names(mark))
     }
 
     /// The listing lets through only such excluded paths as may be records.
@@ -75,8 +74,7 @@ impl<'a> Sieve<'a> {
         let is_alike =
             (ending == self.ending && !ending.is_empty() && (kind.has_rows() || kind == FileKind::Tokens))
                 || (kind == FileKind::Jsonl && FileKind::by_name(path) == kind);
-        self.selection.rules == Rules::Current
-            && is_alike
+        is_alike
             && file.stamp.bytes > 0
             && self.skips_metadata
             && !self.is_data(file)
@@ -85,20 +83,21 @@ impl<'a> Sieve<'a> {
     }
 
     fn is_record(&self, file: &File) -> bool {
-        self.skips_metadata
-            && Record::of(&file.path).is_some()
-            && (self.selection.rules == Rules::Current || !self.is_excluded(&file.path))
+        self.skips_metadata && Record::of(&file.path).is_some()
     }
 
     /// Zero for a file that has no bearing on the samples, or on whether the corpus is refused.
     fn fingerprint(&self, file: &File) -> u128 {
-        let is_heeded = || self.selection.rules == Rules::Current && self.is_record(file);
-        if self.is_data(file) || is_heeded() || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
+        if self.is_data(file) || self.is_record(file) || self.is_in_doubt(file) {
+            file.fingerprint()
+        } else {
+            0
+        }
     }
 
     /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
     fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
-        let applies = self.selection.rules == Rules::Current && self.ending == b"parquet";
+        let applies = self.ending == b"parquet";
         match applies.then(|| source.table_above()).transpose()?.flatten() {
             Some((log, table)) if !self.selection.exclude.contains(log.name()) => {
                 Err(records::is_a_table(log, table))
@@ -114,12 +113,54 @@ impl<'a> Sieve<'a> {
         found: &(dyn Fn(File) + Sync),
     ) -> Result<(), CorpusError> {
         meter.begin(IndexStage::Listing, 0, 0);
-        source.list(&self.exclude, self.selection.rules, &|file| {
+        source.list(&self.exclude, &|file| {
             meter.add(1, file.stamp.bytes);
             found(file);
         })?;
         meter.report();
         Ok(())
+    }
+
+    fn list_sorted(&self, source: &dyn Source, meter: &ProgressMeter) -> Result<Vec<File>, CorpusError> {
+        let files = Mutex::new(Vec::new());
+        self.list(source, meter, &|file| files.lock().unwrap().push(file))?;
+        let mut files = files.into_inner().unwrap();
+        files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        // An empty object `a` and a folder marker `a/` are listed under one name.
+        files.dedup_by(|a, b| a.path == b.path);
+        Ok(files)
+    }
+}
+
+/// A corpus as it is now, seen from a manifest. Both lists are sorted by path.
+pub struct Survey {
+    /// Those of the manifest's files that are still there.
+    pub own: Vec<File>,
+    /// The others that a new job would take for data.
+    pub new: Vec<File>,
+}
+
+impl Survey {
+    /// Refuses nothing that a [`Listing`] would, since the manifest has settled which files count.
+    pub fn of(
+        source: &dyn Source,
+        indexed: &Files,
+        is_own: impl Fn(&File) -> bool,
+        meter: &ProgressMeter,
+    ) -> Result<Self, CorpusError> {
+        let sieve = Sieve { skips_metadata: indexed.skips_metadata, ..Sieve::new(&indexed.selection)? };
+        let mut own = sieve.list_sorted(source, meter)?;
+        let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
+        if !new.is_empty() {
+            // The corpus's own records may leave them out, as those of an earlier save.
+            match Listing::among(own.clone(), Sieve::new(&indexed.selection)?, source, meter) {
+                Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        own.retain(is_own);
+        Ok(Self { own, new })
     }
 }
 
@@ -151,24 +192,18 @@ impl Listing {
         selection: &Selection,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        Self::among(source, selection, meter, |_| true)
+        let sieve = Sieve::new(selection)?;
+        let files = sieve.list_sorted(source, meter)?;
+        Self::among(files, sieve, source, meter)
     }
 
-    /// As if there were no files but those that are seen.
-    pub fn among(
+    fn among(
+        mut files: Vec<File>,
+        mut sieve: Sieve,
         source: &dyn Source,
-        selection: &Selection,
         meter: &ProgressMeter,
-        is_seen: impl Fn(&File) -> bool,
     ) -> Result<Self, CorpusError> {
-        let (mut sieve, files) = (Sieve::new(selection)?, Mutex::new(Vec::new()));
-        sieve.list(source, meter, &|file| files.lock().unwrap().push(file))?;
-        let mut files = files.into_inner().unwrap();
-        files.retain(is_seen);
-        files.par_sort_unstable_by(|a, b| a.path.cmp(&b.path));
-        // An empty object `a` and a folder marker `a/` are listed under one name.
-        files.dedup_by(|a, b| a.path == b.path);
-
+        let selection = sieve.selection;
         let kind = |file: &File| FileKind::of(&file.path, selection.format);
         let has_metadata = |file: &&File| kind(file).has_rows() || kind(file) == FileKind::Tokens;
         let candidates = files.iter().filter(has_metadata).filter(|file| sieve.is_data(file));
@@ -189,8 +224,7 @@ impl Listing {
         let passed_over = others.iter().filter(|file| !sieve.is_excluded(&file.path));
         if let Some(example) = example.filter(|_| sieve.skips_metadata) {
             let found = Vec::from_iter(others.iter().chain(&files).filter(|it| sieve.is_record(it)).cloned());
-            let records =
-                records::Records { source, found, exclude: &sieve.exclude, rules: selection.rules, meter };
+            let records = records::Records { source, found, exclude: &sieve.exclude, meter };
             records.refuse_tables(&files)?;
             refuse_mixture(source, &files, &example, selection.format)?;
             if let Some(name) = names(others.iter().filter(|file| sieve.is_in_doubt(file))) {

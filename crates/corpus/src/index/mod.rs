@@ -34,7 +34,7 @@ use crate::{
 /// Returns the manifest of `location`, making it at `manifest_path` if there is none.
 ///
 /// If there is one and the corpus or the selection does not match it, that is an error unless `options.refresh`.
-/// One that was made under other rules is replaced if these give the same samples. An interrupted run resumes.
+/// One of an earlier version stands if `options.has_begun`, and is otherwise set aside. An interrupted run resumes.
 /// Processes that share the path take turns, and the later ones find the work done.
 /// `progress` is called about ten times a second, and at the start and end of each stage.
 pub fn index(
@@ -98,15 +98,25 @@ pub fn setting_aside(
     outcome
 }
 
-/// The manifest with this digest, if it has been set aside. The corpus may no longer give it.
-pub fn take_back(manifest_path: &Path, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
-    let (path, failed) = (set_aside_path(manifest_path, digest), CorpusError::writing(manifest_path));
-    if !path.exists() {
-        return Ok(None);
-    }
+/// Puts the manifest with this digest in place, if it has been set aside or lies `elsewhere`. The corpus may no longer
+/// give it.
+pub fn take_back(
+    manifest_path: &Path,
+    digest: [u8; 32],
+    elsewhere: &[PathBuf],
+) -> Result<Option<Manifest>, CorpusError> {
+    let (aside, failed) = (set_aside_path(manifest_path, digest), CorpusError::writing(manifest_path));
+    let has_it = |path: &&PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == digest);
+    let Some(found) = [&aside].into_iter().chain(elsewhere).find(has_it) else { return Ok(None) };
     refuse_planted(manifest_path).map_err(&failed)?;
     let _lock = ProgressMeter::new(&|_| {}).lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
-    existing(&path)?.filter(|it| it.digest() == digest).map(|it| put_in_place(&it, manifest_path)).transpose()
+    if *found != aside {
+        reshuffle_folder::copy(found, &aside).and_then(|file| file.sync_all()).map_err(&failed)?;
+    }
+    existing(&aside)?
+        .filter(|it| it.digest() == digest)
+        .map(|it| put_in_place(&it, manifest_path))
+        .transpose()
 }
 
 /// The one that is there may be another job's only copy, so it is set aside. The caller holds the lock.
@@ -137,9 +147,13 @@ fn open_or_make(
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
         && let Some(manifest) = existing(manifest_path)?
-        && is_current(&manifest, &options.selection)?
     {
-        return Ok(manifest);
+        if is_current(&manifest, &options.selection)? {
+            return Ok(manifest);
+        }
+        if manifest.is_of_an_earlier_version() && options.has_begun {
+            return check_files(location, &manifest, Strays::Refuse, true, progress).map(|_| manifest);
+        }
     }
 
     location.refuse_path_inside("manifest", manifest_path)?;
@@ -147,16 +161,8 @@ fn open_or_make(
     match (&storage, existing(manifest_path)?) {
         (_, Some(manifest)) if !options.refresh && is_current(&manifest, &options.selection)? => Ok(manifest),
         (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
-        (Storage::Files(source), Some(old)) if !options.refresh && !old.follows(options.selection.rules) => {
-            let index = |options| files::index(&**source, Some(old.clone()), manifest_path, options, &meter);
-            let as_before = IndexOptions { selection: old.origin().selection(), ..options.clone() };
-            index(options).or_else(|error| {
-                // A file that has really changed is named as such.
-                if matches!(error, CorpusError::Changed { .. }) && !is_current(&old, &as_before.selection)? {
-                    index(&as_before)?;
-                }
-                Err(error.after_change_of_rules(options.selection.rules))
-            })
+        (Storage::Files(source), Some(old)) if !options.refresh && old.is_of_an_earlier_version() => {
+            setting_aside(manifest_path, || files::index(&**source, None, manifest_path, options, &meter))
         }
         (Storage::Files(source), old) => files::index(&**source, old, manifest_path, options, &meter),
     }
@@ -184,7 +190,7 @@ fn is_current(
     match (storage, manifest.origin()) {
         (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
         (Storage::Files(source), Origin::Files(files)) => {
-            Ok(manifest.follows(selection.rules) && listing::is_unchanged(&**source, files, meter)?)
+            Ok(!manifest.is_of_an_earlier_version() && listing::is_unchanged(&**source, files, meter)?)
         }
         _ => Err(manifest.of_another_corpus()),
     }

@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 
-use crate::{CorpusError, Format, Location, Rules, Selection};
+use crate::{CorpusError, Format, Location, Selection};
 
 #[derive(Clone, Debug, Default)]
 pub struct IndexOptions {
     /// Accept changes to the corpus or the selection, hashing only the files concerned.
     pub refresh: bool,
-    /// A job has begun with this selection, so a glob that matches nothing now is no typo.
+    /// A job has begun with this selection, so a glob that matches nothing now is no typo, and a manifest of an
+    /// earlier version stands.
     pub has_begun: bool,
     pub selection: Selection,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
@@ -29,9 +30,6 @@ impl IndexOptions {
             }
             (_, _, Some(_)) if format != Format::Tokens => {
                 ("has a --window only if it holds tokens", "give --format tokens")
-            }
-            _ if self.selection.rules == Rules::First && !self.selection.train_on.is_empty() => {
-                ("is read by the rules of 0.1.0, which had no --train-on", "drop one of the two flags")
             }
             _ => return Ok(()),
         };

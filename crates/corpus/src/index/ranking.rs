@@ -11,7 +11,7 @@ use reshuffle_plan::{SizeProfile, is_unbalanced_by_compression};
 
 use super::indexed_file::IndexedFile;
 use crate::{
-    CorpusError, Location, Manifest, Rules,
+    CorpusError, Location, Manifest,
     filter::Filter,
     formats::Extent,
     key,
@@ -27,7 +27,7 @@ pub fn write_manifest(
     path: &Path,
 ) -> Result<Manifest, CorpusError> {
     let mut ranked = rank(indexed, validation, |sample| sample.uncompressed_size);
-    files.findings.by_stored_size = files.selection.rules == Rules::Current && compress_unevenly(&ranked);
+    files.findings.by_stored_size = compress_unevenly(&ranked);
     if files.findings.by_stored_size {
         drop(ranked);
         ranked = rank(indexed, validation, |sample| sample.size);
@@ -79,11 +79,6 @@ fn rank<'a>(indexed: &'a [IndexedFile], validation: &Filter, size: fn(&Extent) -
         .collect();
     ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
     ranked
-}
-
-/// Whether the current rules rank these samples otherwise than those of 0.1.0.
-pub fn goes_by_stored_size(indexed: &[IndexedFile], validation: &Filter) -> bool {
-    compress_unevenly(&rank(indexed, validation, |sample| sample.uncompressed_size))
 }
 
 fn compress_unevenly(ranked: &[Ranked]) -> bool {

@@ -4,7 +4,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
-    CorpusError, Rules,
+    CorpusError,
     file_kind::{FileKind, Record, folder_of, marks, split_compression},
     filter::Filter,
     formats::{Input, ListedFile, MdsIndex},
@@ -20,7 +20,6 @@ pub struct Records<'a> {
     pub source: &'a dyn Source,
     pub found: Vec<File>,
     pub exclude: &'a Filter,
-    pub rules: Rules,
     pub meter: &'a ProgressMeter<'a>,
 }
 
@@ -42,18 +41,13 @@ impl Records<'_> {
     pub fn refuse_tables(&self, files: &[File]) -> Result<(), CorpusError> {
         let mut records = self.found.iter().filter_map(|file| Record::of(&file.path));
         match records.find(|(record, folder)| record.is_log() && !under(files, folder).is_empty()) {
-            Some((log, folder)) if self.rules == Rules::Current => {
-                Err(is_a_table(log, self.source.name(folder)))
-            }
-            _ => Ok(()),
+            Some((log, folder)) => Err(is_a_table(log, self.source.name(folder))),
+            None => Ok(()),
         }
     }
 
     /// Keeps the Arrow files that `load_from_disk` would read, and returns those that an earlier save left.
     pub fn keep_saved_arrow(&self, files: &mut Vec<File>) -> Result<Vec<File>, CorpusError> {
-        if self.rules == Rules::First {
-            return Ok(Vec::new());
-        }
         let mut stale = FxHashSet::default();
         let (mut old_splits, mut listed) = (Vec::new(), FxHashSet::default());
         let states = self.of_kind(Record::DatasetState, files);
@@ -102,20 +96,17 @@ impl Records<'_> {
     /// Holds the shards to their `index.json`, if there is one. Streaming unpacks a compressed shard beside itself,
     /// and only one of the two may count.
     pub fn keep_listed_mds(&self, files: &mut Vec<File>) -> Result<Listed, CorpusError> {
-        let is_current = self.rules == Rules::Current;
         let (mut listed, mut repeats) = (Listed::default(), FxHashSet::default());
         let indexes = self.of_kind(Record::MdsIndex, files);
         let folders: FxHashSet<_> = indexes.iter().map(|&(_, folder)| folder).collect();
         // Streaming reads only the index of the folder that it is given.
         let is_inner = |folder: &[u8]| (0..folder.len()).any(|end| folders.contains(&folder[..end]));
-        for &(index, folder) in indexes.iter().filter(|(_, folder)| !(is_current && is_inner(folder))) {
+        for &(index, folder) in indexes.iter().filter(|(_, folder)| !is_inner(folder)) {
             for shard in self.read::<MdsIndex>(index)?.shards {
                 let forms =
                     Vec::from_iter(shard.files().map(|it| ([folder, it.basename.as_bytes()].concat(), it)));
                 let mut present = forms.iter().map(|(path, _)| path).filter(|path| has(files, path));
-                let is_left_out = |(path, _): &(Vec<u8>, _)| {
-                    self.exclude.matches(path) || (!is_current && marks(path, true).next().is_some())
-                };
+                let is_left_out = |(path, _): &(Vec<u8>, _)| self.exclude.matches(path);
                 if present.next().is_none() && !forms.iter().any(is_left_out) {
                     return Err(self.missing(&forms[0].0, index));
                 }
@@ -123,7 +114,7 @@ impl Records<'_> {
                 listed.extend(forms);
             }
         }
-        let has_index = if is_current { !indexes.is_empty() } else { !listed.is_empty() };
+        let has_index = !indexes.is_empty();
         if let Some(stray) = files.iter().find(|file| has_index && !listed.contains_key(&file.path)) {
             let problem = "is not in the dataset's index.json, so Streaming would not read it";
             return Err(CorpusError::unusable(
@@ -132,21 +123,20 @@ impl Records<'_> {
                 "leave it out with --exclude",
             ));
         }
-        if is_current && !has_index {
+        if !has_index {
             let packed =
                 files.iter().map(|file| split_compression(&file.path)).filter(|(_, how)| how.is_some());
             repeats.extend(packed.map(|(unpacked, _)| unpacked.to_vec()));
         }
         files.retain(|file| !repeats.contains(&file.path));
-        Ok(if is_current { listed } else { Listed::default() })
+        Ok(listed)
     }
 
     /// Each with the folder that it speaks for. One that is excluded with all its data has no say.
     fn of_kind(&self, kind: Record, files: &[File]) -> Vec<(&File, &[u8])> {
         let heeded = self.found.iter().filter_map(|file| {
             let (_, folder) = Record::of(&file.path).filter(|(record, _)| *record == kind)?;
-            let is_left_out = self.exclude.matches(&file.path)
-                || (self.rules == Rules::Current && marks(folder, true).next().is_some());
+            let is_left_out = self.exclude.matches(&file.path) || marks(folder, true).next().is_some();
             (!is_left_out || !under(files, folder).is_empty()).then_some((file, folder))
         });
         heeded.collect()

@@ -6,22 +6,25 @@
 //!
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
-//!
-//! The version says under which [`Rules`] it was made. Under the current ones the summary ends in [`Additions`].
-
-use std::collections::BTreeSet;
+//! Earlier versions differ only in the summary, which [`earlier`] converts.
 
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
+use super::earlier;
 use crate::{
-    Rules, Selection, Synthetic,
+    Selection, Synthetic,
+    formats::{Context, Encoding, Partitioning},
     key::{self, SampleName},
     seal::{seal, unseal},
     source::{File, Stamp},
 };
 
 pub const MAGIC: &[u8; 19] = b"reshuffle manifest\n";
+/// Raise it when indexing gains a check or finds other samples, so that no new job begins on a cached manifest.
+pub const VERSION: u8 = b'7';
+/// That of 0.1.0.
+pub const FIRST_VERSION: u8 = b'5';
 pub const HEADER_BYTES: usize = MAGIC.len() + 1;
 pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
@@ -62,18 +65,18 @@ pub struct Files {
     /// The columns of all rows, if their format has a schema.
     pub schema: Option<String>,
     pub classes: Classes,
-    #[serde(skip)]
+    pub encoding: Encoding,
     pub findings: Findings,
 }
 
-/// What only the current rules find out.
+/// What indexing found out on the way.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
     /// The ending of a file of rows or tokens.
     pub ending: Vec<u8>,
     /// Whether ids go by the samples' stored sizes, and not by those before compression.
     pub by_stored_size: bool,
-    /// Whether the rules of 0.1.0 give these files other classes.
+    /// Whether the classes are others than the plainest reading of the paths gives.
     pub is_relabelled: bool,
     /// What was left out, in lines for the user.
     pub notices: Vec<String>,
@@ -89,27 +92,13 @@ pub struct FileNote {
     pub context: u64,
 }
 
-/// The fields that 0.1.0's layout lacks: `--train-on`, and the findings.
-type Additions = (BTreeSet<String>, Findings);
-
 impl Summary {
     pub fn seal(&self) -> Vec<u8> {
-        match &self.origin {
-            Origin::Files(files) if files.selection.rules == Rules::First => seal(self, 0),
-            Origin::Files(files) => seal(&(self, (&files.selection.train_on, &files.findings)), 0),
-            Origin::Synthetic(_) => seal(&(self, Additions::default()), 0),
-        }
+        seal(self, 0)
     }
 
-    pub fn unseal(sealed: &[u8], rules: Rules) -> Option<Self> {
-        let (mut summary, (train_on, findings)): (Self, Additions) = match rules {
-            Rules::First => (unseal(sealed, 0)?, Additions::default()),
-            Rules::Current => unseal(sealed, 0)?,
-        };
-        if let Origin::Files(files) = &mut summary.origin {
-            (files.selection.rules, files.selection.train_on, files.findings) = (rules, train_on, findings);
-        }
-        Some(summary)
+    pub fn unseal(sealed: &[u8], version: u8) -> Option<Self> {
+        if version == VERSION { unseal(sealed, 0) } else { earlier::summary(sealed, version) }
     }
 }
 
@@ -129,6 +118,21 @@ pub struct StagedCopy {
 }
 
 impl Files {
+    pub fn partitioning(&self) -> Partitioning {
+        Partitioning::of(self.staged.iter().map(|it| &it.file.path[..]), &self.selection, self.encoding)
+    }
+
+    /// For dividing one of these files into the very samples that it was indexed with.
+    pub fn context<'a>(&'a self, partitioning: &'a Partitioning) -> Context<'a> {
+        Context {
+            selection: &self.selection,
+            partitioning,
+            listed: None,
+            encoding: self.encoding,
+            is_indexed: true,
+        }
+    }
+
     pub fn staged_file(&self, path: &[u8]) -> Option<&StagedFile> {
         let found = self.staged.binary_search_by(|staged| staged.file.path[..].cmp(path));
         found.ok().map(|index| &self.staged[index])

@@ -1,11 +1,14 @@
 //! Every sample's key, size and hash, read from a file on demand.
 
+mod earlier;
 mod format;
 mod read;
 #[cfg(test)]
 mod tests;
 mod write;
 
-pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile};
+pub(crate) use format::{
+    Entry, FIRST_VERSION, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION,
+};
 pub use read::Manifest;
 pub(crate) use write::{Draft, beside};

@@ -11,12 +11,11 @@ use std::{
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 
 use super::format::{
-    Entry, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset,
-    slot_seed,
+    Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
+    VERSION, slot_offset, slot_seed,
 };
 use crate::{
-    CorpusError, Rules, Selection, error::shown, key::evenly_spaced, seal::unseal,
-    source::open_without_blocking,
+    CorpusError, Selection, error::shown, key::evenly_spaced, seal::unseal, source::open_without_blocking,
 };
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
@@ -26,6 +25,7 @@ pub struct Manifest(pub(super) Arc<Opened>);
 pub(super) struct Opened {
     path: PathBuf,
     file: fs::File,
+    version: u8,
     pub summary: Summary,
 }
 
@@ -54,16 +54,12 @@ impl Manifest {
                 "move it away, or use another path",
             ));
         }
-        let found = header[MAGIC.len()];
-        let Some(rules) = Rules::of_version(found) else {
-            return Err(CorpusError::OtherVersion {
-                path: path.into(),
-                found,
-                ours: Rules::Current.version(),
-            });
-        };
-        let summary = read_summary(&file, rules).ok_or_else(|| bad("is damaged or cut short"))?;
-        Ok(Self(Arc::new(Opened { path: path.into(), file, summary })))
+        let version = header[MAGIC.len()];
+        if !(FIRST_VERSION..=VERSION).contains(&version) {
+            return Err(CorpusError::OtherVersion { path: path.into(), found: version, ours: VERSION });
+        }
+        let summary = read_summary(&file, version).ok_or_else(|| bad("is damaged or cut short"))?;
+        Ok(Self(Arc::new(Opened { path: path.into(), file, version, summary })))
     }
 
     pub fn path(&self) -> &Path {
@@ -76,20 +72,19 @@ impl Manifest {
         self.0.summary.digest
     }
 
-    /// Refuses a manifest that was made under other settings, since it would list other samples. Other rules
-    /// need not, and [`index`](crate::index()) finds out whether they do.
+    /// Refuses a manifest that was made under other settings, since it would list other samples.
     pub fn check_selection(&self, wanted: &Selection) -> Result<(), CorpusError> {
         let made_with = self.origin().selection();
-        if made_with.under(wanted.rules) == *wanted {
+        if made_with == *wanted {
             return Ok(());
         }
         let (made_with, wanted) = (made_with.to_string(), wanted.to_string());
         Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
     }
 
-    /// Whether it was made under these rules. No rule touches a generated corpus.
-    pub fn follows(&self, rules: Rules) -> bool {
-        !matches!(self.origin(), Origin::Files(files) if files.selection.rules != rules)
+    /// Such a manifest serves its job, but indexing may now refuse its corpus or find other samples there.
+    pub fn is_of_an_earlier_version(&self) -> bool {
+        self.0.version < VERSION
     }
 
     /// For the job's spec. Only a tree of plain files has any.
@@ -170,13 +165,13 @@ fn has_lost_its_start(file: &fs::File) -> bool {
     match BufReader::new(file).bytes().position(|byte| !matches!(byte, Ok(0))) {
         Some(zeros) => {
             zeros >= HEADER_BYTES
-                && [Rules::Current, Rules::First].into_iter().any(|rules| read_summary(file, rules).is_some())
+                && (FIRST_VERSION..=VERSION).any(|version| read_summary(file, version).is_some())
         }
         None => true,
     }
 }
 
-fn read_summary(file: &fs::File, rules: Rules) -> Option<Summary> {
+fn read_summary(file: &fs::File, version: u8) -> Option<Summary> {
     let mut length = [0; 8];
     let end = file.metadata().ok()?.len().checked_sub(8)?;
     file.read_exact_at(&mut length, end).ok()?;
@@ -185,7 +180,7 @@ fn read_summary(file: &fs::File, rules: Rules) -> Option<Summary> {
     // The summary grows with the files, so only the manifest's size bounds it.
     let mut sealed = vec![0; length as usize];
     file.read_exact_at(&mut sealed, start).ok()?;
-    Summary::unseal(&sealed, rules).filter(|summary| {
+    Summary::unseal(&sealed, version).filter(|summary| {
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)

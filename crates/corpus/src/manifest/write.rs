@@ -12,7 +12,9 @@ use reshuffle_folder::create_anew;
 use reshuffle_plan::{SampleId, SizeProfile};
 
 use super::{
-    format::{Entry, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, slot_offset, slot_seed},
+    format::{
+        Entry, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, VERSION, slot_offset, slot_seed,
+    },
     read::Manifest,
 };
 use crate::{CorpusError, seal::seal};
@@ -59,7 +61,7 @@ impl Draft<'_> {
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
             end: slot_offset(samples, slot_bytes).into(),
         };
-        table.file.write_all_at(&[&MAGIC[..], &[self.origin.selection().rules.version()]].concat(), 0)?;
+        table.file.write_all_at(&[&MAGIC[..], &[VERSION]].concat(), 0)?;
         let blocks = (0..samples.div_ceil(BLOCK_SAMPLES)).into_par_iter().map(|block| {
             let first = block * BLOCK_SAMPLES;
             let ids = first..first.saturating_add(BLOCK_SAMPLES).min(samples);

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use super::interface::{File, Source, Stamp};
 use crate::{
-    Change, CorpusError, Location, Rules,
+    Change, CorpusError, Location,
     error::shown,
     file_kind::{Record, may_hold_many_samples},
     filter::Filter,
@@ -78,7 +78,6 @@ impl Folder {
         path: Vec<u8>,
         above: &[(u64, u64)],
         filter: &Filter,
-        rules: Rules,
         found: &(dyn Fn(File) + Sync),
     ) -> Result<(), CorpusError> {
         let full_path = self.full_path(&path);
@@ -104,7 +103,7 @@ impl Folder {
             skip("it links back to a folder that holds it");
         } else {
             let mut above = [above, &[identity]].concat();
-            if rules == Rules::Current && (path.is_empty() || full_path.is_symlink()) {
+            if path.is_empty() || full_path.is_symlink() {
                 let real_path = full_path.canonicalize().map_err(failed)?;
                 let holders = real_path.ancestors().filter_map(|folder| fs::metadata(folder).ok());
                 above.extend(holders.map(|folder| (folder.dev(), folder.ino())));
@@ -119,7 +118,7 @@ impl Folder {
                 .try_for_each(|path| {
                     // What is excluded is looked into only for a record, and may be unreadable.
                     let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
-                    match self.walk(path, &above, filter, rules, found) {
+                    match self.walk(path, &above, filter, found) {
                         Err(error) if (is_excluded || filter.is_a_search()) && !error.is_transient() => {
                             Ok(())
                         }
@@ -143,8 +142,8 @@ impl Source for Folder {
         &self.location
     }
 
-    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
-        self.walk(self.only.clone().unwrap_or_default(), &[], filter, rules, found)
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+        self.walk(self.only.clone().unwrap_or_default(), &[], filter, found)
     }
 
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError> {

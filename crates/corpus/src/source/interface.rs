@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, Rules, file_kind::Record, filter::Filter, seal::seal};
+use crate::{Change, CorpusError, Location, file_kind::Record, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub trait Source: Send + Sync {
     fn location(&self) -> &Location;
 
     /// Reports every file that passes the filter, in any order and from any thread.
-    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
 
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;

@@ -39,9 +39,9 @@ impl StagingFolder {
         self.0.join(format!("{:032x}.{COPY_EXTENSION}", u128::from_be_bytes(copy.hash)))
     }
 
-    /// Goes by the size. A sender checks each sample's hash as it reads.
+    /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
     pub fn holds(&self, copy: &StagedCopy) -> bool {
-        fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
+        copy.bytes == 0 || fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
     }
 
     /// Keeps other users from the samples, which earlier versions left open to them.

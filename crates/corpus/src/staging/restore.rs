@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest,
-    formats::{Context, Input, Partitioning},
+    formats::Input,
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
@@ -62,8 +62,8 @@ pub fn restore(
         missing.len() as u64,
         missing.iter().map(|it| it.file.stamp.bytes).sum(),
     );
-    let partitioning = Partitioning::of(files.staged.iter().map(|it| &it.file.path[..]), &files.selection);
-    let context = Context { selection: &files.selection, partitioning: &partitioning, listed: None };
+    let partitioning = files.partitioning();
+    let context = files.context(&partitioning);
     on_threads(FILES_AT_ONCE, missing, |StagedFile { file, copy }| {
         let file = File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) };
         let made = stage_file(Input::new(source, &file, meter), context, Some(locked), |made| made == copy)?;

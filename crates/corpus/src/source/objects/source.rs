@@ -15,7 +15,7 @@ use super::{
     requests::RequestLimiter,
 };
 use crate::{
-    Change, CorpusError, Location, ObjectUrl, Rules,
+    Change, CorpusError, Location, ObjectUrl,
     file_kind::Record,
     filter::Filter,
     key::printable,
@@ -116,7 +116,6 @@ impl Objects {
         &self,
         pages: &dyn PaginatedListStore,
         filter: &Filter,
-        rules: Rules,
         found: Found<'_>,
     ) -> Result<(), CorpusError> {
         let (prefix, mut options) =
@@ -127,10 +126,7 @@ impl Objects {
                 page.map_err(|error| Failure::from(error).about(self.location.to_string(), self.store))?;
             self.report(page.result.objects, filter, found).await?;
             options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none()
-                && rules == Rules::Current
-                && self.client.truncation.is_last_page_cut()
-            {
+            if options.page_token.is_none() && self.client.truncation.is_last_page_cut() {
                 return Err(CorpusError::unusable(
                     self.location.to_string(),
                     "cannot be listed to its end, since the store lacks ListObjectsV2",
@@ -348,10 +344,10 @@ impl Source for Objects {
         &self.location
     }
 
-    fn list(&self, filter: &Filter, rules: Rules, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
+    fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError> {
         match (&self.only, &self.client.pages) {
             (Some(names), _) => block_on(self.list_named(names, filter, found)),
-            (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, rules, found)),
+            (None, Some(pages)) => block_on(self.list_pages(&**pages, filter, found)),
             (None, None) => block_on(self.list_webdav(filter, found)),
         }
     }
