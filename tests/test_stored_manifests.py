@@ -12,9 +12,10 @@ import uuid
 import pytest
 
 import reshuffle
-from cluster import Cluster, contents
+from cluster import Cluster
 from stored_manifests import CORPORA, STORED
 from test_bad_input import assert_refused
+from test_client import contents
 from test_selection import write_files
 
 READ_AN_EPOCH = "import reshuffle; reshuffle.connect().epoch(0)"

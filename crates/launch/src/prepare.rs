@@ -409,6 +409,10 @@ impl Launch {
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
+            } else if manifest.is_of_an_earlier_version()
+                && !earlier_jobs.iter().any(|it| self.resumes(it, &manifest))
+            {
+                indexing::check_files(&corpus, &manifest, Strays::Ignore, false)?;
             }
             manifest
         } else if self.args.new_job {
