@@ -1,14 +1,18 @@
 //! What a broadcast costs on the link: its packets, labels and frames, and the repair that it can expect.
 
+use std::sync::Arc;
+
 use std::{iter::Sum, ops::Add};
 
 use reshuffle_plan::{Broadcast, Epoch, Fingerprint, Label, Mask, SampleId, Stream, WorkerIx};
 use reshuffle_wire::{
+    ballot::ToHolder,
     block::Header,
-    control::{Directive, FromMaster, Goal, Order, Roster},
-    election::{Poll, ProposedRelease},
+    control::{BallotNumber, Directive, FromMaster, Goal, MasterId, Order, Release, RunId, Term},
     frame::Sharding,
     message,
+    patch::Patch,
+    record::{Decisions, JobRecord, seat_of},
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
 };
 use rustc_hash::FxHashMap;
@@ -68,28 +72,36 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
         yields_room: false,
         early_start: None,
     });
-    let mut directive =
-        Directive { roster: None, release: Some((1, epoch.into(), None)), goal, ..Directive::default() };
-    let proposal = Some((
-        1,
-        Some(ProposedRelease {
-            epoch,
+    let spec = job.spec.clone();
+    let origin =
+        JobRecord::origin(RunId(u128::MAX), Decisions::first(None, spec.clone(), job.members.clone()));
+    let number = BallotNumber { term: Term(1), master: MasterId(u32::MAX), ..BallotNumber::default() };
+    let seats = (0..).zip(job.members.names()).map(|(folder, name)| (name.clone(), seat_of(folder, 0)));
+    let founded = JobRecord { number, voters: Arc::new(seats.collect()), ..origin };
+    let mut released = founded.clone();
+    released.payload.release =
+        Some(Release { serial: 1, epoch, checkpoint: None, members: job.members.clone() });
+    let ballot = |base, record: &JobRecord, goal| {
+        let proposal = JobRecord { is_committed: false, ..record.clone() };
+        let commit = Directive {
+            record: Some(Patch::between(Some(&proposal), record).into()),
+            goal,
             checkpoint: None,
-            members: None,
-            uncoded_bytes: u32::MAX.into(),
-            run: u32::MAX,
-            is_early: false,
-        }),
-    ));
-    let poll = Poll { round: 1, master: u32::MAX, proposal, ..Poll::default() };
-    let mut orders = vec![Order::StreamOver { goal: 1 }, Order::Poll(poll)];
+        };
+        [
+            Order::Ballot(ToHolder::Ask(record.run, number)),
+            Order::Ballot(ToHolder::Propose(Patch::between(base, &proposal).into())),
+            Order::Direct(commit.into()),
+        ]
+    };
+    let mut orders = vec![Order::StreamOver { goal: 1 }];
+    orders.extend(ballot(Some(&founded), &released, goal));
     if epoch == 0 {
-        directive.roster = Some(Roster::first(job.members.clone()));
-        orders.push(Order::Welcome { spec: job.spec.clone().into(), link: Default::default() });
+        orders.extend(ballot(None, &founded, None));
+        orders.push(Order::Welcome { job: None, spec: spec.into(), link: Default::default() });
     }
-    orders.push(Order::Direct(directive.into()));
     let each: usize =
-        orders.into_iter().map(|order| message::encode(&FromMaster { term: 1, order }).len()).sum();
+        orders.into_iter().map(|order| message::encode(&FromMaster { term: Term(1), order }).len()).sum();
     Traffic { link: each as f64 * f64::from(job.members.count()), port: each as f64, ..Traffic::default() }
 }
 

@@ -7,20 +7,27 @@
 
 use std::{
     hint::black_box,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use reshuffle_plan::{JobSpec, Membership, Needs, SchemeKind, SizeProfile, Stream};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, GoalProgress, Order, Roster, ToMaster, WorkerReport},
+    ballot::ToHolder,
+    control::{
+        BallotNumber, Directive, FromMaster, Goal, GoalProgress, Order, Release, RunId, Term, ToMaster,
+        WorkerReport,
+    },
     message::{self, LENGTH_BYTES, Message},
+    patch::Patch,
+    record::{Decisions, JobRecord, seat_of},
 };
 use serde::{Serialize, de::DeserializeOwned};
 
 const SAMPLES: u32 = 18_000_000;
 
 fn main() {
-    let order = |order| FromMaster { term: 3, order };
+    let order = |order| FromMaster { term: Term(3), order };
     let goal = Some(Goal {
         id: 400,
         epoch: 400,
@@ -29,13 +36,6 @@ fn main() {
         yields_room: false,
         early_start: None,
     });
-    let directive = |roster| {
-        order(Order::Direct(
-            Directive { roster, release: Some((400, 399.into(), None)), goal, checkpoint: None, seal: None }
-                .into(),
-        ))
-    };
-    let roster = Roster::first(Membership::numbered(1000).unwrap());
     // Sizes from 10 kB to 10 MB.
     let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);
     let spec = JobSpec {
@@ -46,6 +46,19 @@ fn main() {
         corpus: [200; 32],
         classes: Default::default(),
     };
+    let members = Membership::numbered(1000).unwrap();
+    let voters =
+        Arc::new((0..).zip(members.names()).map(|(it, name)| (name.clone(), seat_of(it, 0))).collect());
+    let number = BallotNumber { term: Term(3), count: 400, ..BallotNumber::default() };
+    let base = JobRecord {
+        number,
+        voters,
+        ..JobRecord::origin(RunId(1), Decisions::first(None, spec.clone(), members.clone()))
+    };
+    let mut released = base.clone();
+    released.payload.release = Some(Release { serial: 400, epoch: 399, checkpoint: None, members });
+    let patch = |base| Arc::new(Patch::between(base, &released));
+    let directive = Directive { record: Some(patch(Some(&released))), goal, checkpoint: None };
     let progress =
         GoalProgress { goal: 400, segment_limit: 1024, slice_samples: 18_000, ..Default::default() };
     let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
@@ -54,8 +67,9 @@ fn main() {
     println!("| message | bytes: postcard | ours | µs to encode and decode: postcard | ours |");
     println!("|---|---|---|---|---|");
     row("heartbeat to a worker", &order(Order::Alive));
-    row("release and next goal", &directive(None));
-    row("the same with 1,000 names", &directive(Some(roster)));
+    row("a release proposed", &order(Order::Ballot(ToHolder::Propose(patch(Some(&base))))));
+    row("the same as a whole record", &order(Order::Ballot(ToHolder::Propose(patch(None)))));
+    row("its commit and the next goal", &order(Order::Direct(directive.into())));
     row("welcome, uneven sizes", &order(Order::Welcome { spec: spec.into(), link: Default::default() }));
     row("a worker's report", &ToMaster::Worker(report));
     row("a wiped worker's needs", &ToMaster::Needs { goal: 400, needs: wiped });

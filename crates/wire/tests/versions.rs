@@ -2,7 +2,7 @@
 
 use reshuffle_plan::{JobId, Stream};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, GoalProgress, Order, RoleInfo, ToMaster, WorkerReport},
+    control::{Directive, FromMaster, Goal, GoalProgress, Order, RoleInfo, Term, ToMaster, WorkerReport},
     frame::{BlockId, Frame, Sharding, frames},
     local::{Request, Response},
     message::{self, DecodeError, LENGTH_BYTES, Malformed, Message},
@@ -40,7 +40,7 @@ fn rewritten(message: &impl Message, change: &impl Fn(&mut Vec<(Value, Value)>))
 
 fn hello() -> ToMaster {
     let role = RoleInfo::Relay { address: "head:1".into() }.into();
-    ToMaster::Hello { term_seen: 3, name: "r0".into(), incarnation: 7, role, voter: Box::default() }
+    ToMaster::Hello { job: None, term_seen: Term(3), name: "r0".into(), incarnation: 7, role }
 }
 
 fn report() -> WorkerReport {
@@ -58,10 +58,8 @@ fn directive() -> FromMaster {
         early_start: None,
     });
     FromMaster {
-        term: 1,
-        order: Order::Direct(
-            Directive { roster: None, release: None, goal, checkpoint: None, seal: None }.into(),
-        ),
+        term: Term(1),
+        order: Order::Direct(Directive { record: None, goal, checkpoint: None }.into()),
     }
 }
 

@@ -1,18 +1,22 @@
 //! A whole worker, with the test as its master, its trainer and its pool.
 
+mod votes;
+
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use reshuffle_node::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms};
-use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, Portion, SchemeKind, SizeProfile, Stream};
 use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
     control::{
-        Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, Release, RoleInfo, Roster, ToMaster,
-        WorkerReport,
+        BallotNumber, Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, Release, RoleInfo,
+        Roster, RunId, Term, ToMaster, WorkerReport,
     },
     local::{Holding, LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
+    patch::Patch,
+    record::{Decisions, JobRecord},
     relay::{FromRelay, ToRelay},
 };
 
@@ -52,6 +56,12 @@ struct Stage {
     is_stuck: fn(&Task) -> bool,
     out: Outbox,
     now: Time,
+    /// As the master last told it.
+    record: JobRecord,
+}
+
+fn ballot(count: u64) -> BallotNumber {
+    BallotNumber { term: Term(1), count, ..BallotNumber::default() }
 }
 
 fn spec() -> JobSpec {
@@ -80,6 +90,7 @@ impl Stage {
         let (data, lease) = Default::default();
         let mut config = WorkerConfig {
             launch: None,
+            job: None,
             identity: Identity { name: "w0".into(), incarnation: 1 },
             masters: vec!["m0".into()],
             disk: Default::default(),
@@ -97,8 +108,17 @@ impl Stage {
         adjust(&mut config);
         let pool = Pool::default();
         let worker = Worker::new(config, disk, Box::new(pool.clone()))?;
-        let mut stage =
-            Self { worker, disk: disk.clone(), pool, is_stuck, out: Outbox::default(), now: Time::ZERO };
+        let record =
+            JobRecord::origin(RunId(1), Decisions::first(None, spec(), Membership::numbered(1).unwrap()));
+        let mut stage = Self {
+            record,
+            worker,
+            disk: disk.clone(),
+            pool,
+            is_stuck,
+            out: Outbox::default(),
+            now: Time::ZERO,
+        };
         stage.wait(0);
         Ok(stage)
     }
@@ -134,22 +154,42 @@ impl Stage {
     }
 
     fn order(&mut self, order: Order) {
-        self.say(self.master(), &FromMaster { term: 1, order });
+        self.say(self.master(), &FromMaster { term: Term(1), order });
     }
 
     fn welcome(&mut self) {
-        self.order(Order::Welcome { spec: Box::new(spec()), link: Default::default() });
+        self.order(Order::Welcome {
+            job: None,
+            spec: Box::new(self.record.payload.spec.clone()),
+            link: Default::default(),
+        });
+    }
+
+    /// Commits a record in which these have changed. A release has the roster's members unless it names others.
+    fn direct(
+        &mut self,
+        roster: Option<Roster>,
+        release: Option<(u64, Portion, Option<Membership>)>,
+        goal: Option<Goal>,
+    ) {
+        let JobRecord { number, payload, .. } = &mut self.record;
+        *number = ballot(number.count + 1);
+        payload.roster = roster.unwrap_or(payload.roster.clone());
+        if let Some((serial, Portion { epoch, checkpoint }, members)) = release {
+            payload.release = Some(Release {
+                serial,
+                epoch,
+                checkpoint,
+                members: members.unwrap_or(payload.roster.members.clone()),
+            });
+        }
+        let record = Some(Patch::between(None, &self.record).into());
+        self.order(Order::Direct(Box::new(Directive { record, goal, checkpoint: None })));
     }
 
     fn release_epoch_7(&mut self, goal: Option<Goal>) {
         let roster = Roster::first(Membership::numbered(1).unwrap());
-        self.order(Order::Direct(Box::new(Directive {
-            roster: Some(roster),
-            release: Some((1, 7.into(), None)),
-            goal,
-            checkpoint: None,
-            seal: None,
-        })));
+        self.direct(Some(roster), Some((1, 7.into(), None)), goal);
     }
 
     fn ask_for(&mut self, epoch: u64) {
@@ -254,36 +294,6 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     assert!(stage.last_report().progress.unwrap().ready.is_some());
 }
 
-/// The first master has woken from a pause, and takes old heartbeats for a quorum.
-#[test]
-fn a_worker_that_lists_several_masters_hands_out_no_slice_before_it_has_caught_up() {
-    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
-    let mut stage = Stage::start_with(&disk_with_the_corpus(), |_| false, list_two).unwrap();
-    stage.welcome();
-    stage.release_epoch_7(to_epoch_8());
-    stage.ask_for(7);
-    assert_eq!(stage.first_answer(TRAINER), None);
-    stage.order(Order::CaughtUp);
-    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.epoch == 7));
-}
-
-#[test]
-fn a_worker_that_lists_several_masters_describes_no_job_and_expires_no_slice_before_it_has_caught_up() {
-    const LOADER: LinkId = LinkId(1001);
-    let list_two = |config: &mut WorkerConfig| config.masters.push("m1".into());
-    let disk = disk_with_the_corpus();
-    Stage::in_epoch_7(&disk);
-    let mut stage = Stage::start_with(&disk, |_| false, list_two).unwrap();
-    stage.welcome();
-    stage.release_epoch_7(to_epoch_8());
-    stage.say(TRAINER, &Request::Identify);
-    stage.say(LOADER, &Request::Reopen { lease: 7 });
-    assert_eq!(stage.first_answer(LOADER), None);
-    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Identity { job: None, .. })));
-    stage.order(Order::CaughtUp);
-    assert_eq!(stage.first_answer(LOADER), Some(Response::Refused(Refusal::Expired)));
-}
-
 #[test]
 fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_large() {
     for goal in [None, to_epoch_8().map(|goal| Goal { stream: Stream::Fill, ..goal })] {
@@ -294,9 +304,7 @@ fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_
         let shrunk = Roster { version: 2, members: Membership::numbered(1).unwrap(), ..first.clone() };
         let fill = to_epoch_8().map(|goal| Goal { id: 2, stream: Stream::Fill, ..goal });
         for (roster, goal) in [(shrunk, fill), (first, goal)] {
-            let directive =
-                Directive { roster: Some(roster), release: None, goal, checkpoint: None, seal: None };
-            stage.order(Order::Direct(Box::new(directive)));
+            stage.direct(Some(roster), None, goal);
         }
         assert!(stage.reports().iter().any(|report| report.is_blocked));
         assert!(!stage.out.actions.iter().any(|action| matches!(action, Action::Exit(_))));
@@ -335,8 +343,7 @@ fn an_earlier_save_that_failed_lets_no_release_pass_untried() {
     let mut stage = Stage::start(&disk, |task| matches!(task, Task::SaveRecord(_))).unwrap();
     stage.welcome();
     let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
-    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: None };
-    stage.order(Order::Direct(Box::new(directive)));
+    stage.direct(roster, None, None);
     disk.fail_writes(true);
     stage.is_stuck = |_| false;
     stage.wait(200);
@@ -363,7 +370,9 @@ fn a_hello_tells_of_a_release_that_waits_for_the_store_to_open() {
     stage.worker.closed(stage.now, stage.master(), &mut stage.out);
     stage.wait(200);
     let ToMaster::Hello { role, .. } = &stage.told_master()[0] else { panic!("no hello") };
-    assert!(matches!(&**role, RoleInfo::Worker { remembered: Some(state), .. } if state.serial() == 1));
+    assert!(
+        matches!(&**role, RoleInfo::Worker(info) if info.holder.record.as_ref().unwrap().number == ballot(1))
+    );
 }
 
 #[test]
@@ -373,13 +382,7 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     // The slice of epoch 7 is the whole corpus, and the next is another worker's.
     let (alone, members) = (Membership::numbered(1).ok(), Membership::new(["w1".to_owned()]).unwrap());
     let roster = Some(Roster { version: 2, ..Roster::first(members) });
-    stage.order(Order::Direct(Box::new(Directive {
-        roster,
-        release: Some((1, 7.into(), alone)),
-        checkpoint: None,
-        seal: None,
-        goal: to_epoch_8(),
-    })));
+    stage.direct(roster, Some((1, 7.into(), alone)), to_epoch_8());
     stage.welcome();
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
     stage.ask_for(8);
@@ -397,8 +400,7 @@ fn trainers_let_go_of_their_slice_again_if_they_went_back_to_it_during_planning(
     // The next slice becomes another worker's.
     stage.is_stuck = |task| matches!(task, Task::Plan(_));
     let roster = Some(Roster { version: 2, ..Roster::first(Membership::new(["w1".to_owned()]).unwrap()) });
-    let directive = Directive { roster, release: None, checkpoint: None, seal: None, goal: to_epoch_8() };
-    stage.order(Order::Direct(Box::new(directive)));
+    stage.direct(roster, None, to_epoch_8());
     stage.ask_for(7);
     stage.ask_for(8);
     stage.is_stuck = |_| false;
@@ -412,13 +414,7 @@ fn a_master_that_has_yet_to_name_a_goal_costs_no_side_information() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     stage.welcome();
     let roster = Some(Roster::first(Membership::numbered(4).unwrap()));
-    stage.order(Order::Direct(Box::new(Directive {
-        roster,
-        release: Some((1, 7.into(), None)),
-        goal: None,
-        checkpoint: None,
-        seal: None,
-    })));
+    stage.direct(roster, Some((1, 7.into(), None)), None);
     stage.wait(1000);
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
 }
@@ -492,16 +488,11 @@ fn a_trainer_that_keeps_giving_up_does_not_begin_its_listing_anew() {
 fn long_needs_go_to_the_master_a_page_at_a_time() {
     let mut stage = Stage::start(&MemoryDisk::new(), |_| false).unwrap();
     let spec = JobSpec::of_sizes(SchemeKind::Structured, 1.0, SizeProfile::of(1_500_000, |_| 1));
-    stage.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
+    stage.record.payload.spec = spec;
+    stage.welcome();
     let (roster, release) =
         (Some(Roster::first(Membership::numbered(3).unwrap())), Some((1, 7.into(), None)));
-    stage.order(Order::Direct(Box::new(Directive {
-        roster,
-        release,
-        goal: to_epoch_8(),
-        checkpoint: None,
-        seal: None,
-    })));
+    stage.direct(roster, release, to_epoch_8());
     stage.wait(1000);
     assert!(stage.sent_on(stage.master()).all(|body| body.len() < 1_400_000));
 
@@ -526,13 +517,7 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
     assert_eq!(stage.last_report().asking, Some(8));
 
     let release = Some((2, 8.into(), None));
-    stage.order(Order::Direct(Box::new(Directive {
-        seal: None,
-        roster: None,
-        release,
-        goal: None,
-        checkpoint: None,
-    })));
+    stage.direct(None, release, None);
     assert_eq!(stage.last_report().asking, None);
     let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
     assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));
@@ -547,13 +532,11 @@ fn a_request_gets_an_epoch_as_it_was_last_released_though_the_worker_heard_of_th
     stage.welcome();
     // The epoch is redone with w1, which has been removed again by the time that this worker hears of it.
     for (link, serial, members) in [(TRAINER, 1, &one), (RESTARTED, 2, &two)] {
-        stage.order(Order::Direct(Box::new(Directive {
-            roster: Some(Roster { version: 2 * serial - 1, ..Roster::first(one.clone()) }),
-            release: Some((serial, 7.into(), Some(members.clone()))),
-            goal: to_epoch_8(),
-            checkpoint: None,
-            seal: None,
-        })));
+        stage.direct(
+            Some(Roster { version: 2 * serial - 1, ..Roster::first(one.clone()) }),
+            Some((serial, 7.into(), Some(members.clone()))),
+            to_epoch_8(),
+        );
         assert_eq!(stage.last_report().release_serial, serial);
         stage.ask_on(link, 7);
         stage.wait(200);
@@ -583,13 +566,7 @@ impl Stage {
     fn release_epoch_8(&mut self) {
         let (roster, release) = (Roster::first(Membership::numbered(1).unwrap()), (2, 8.into(), None));
         let (roster, release) = (Some(roster), Some(release));
-        self.order(Order::Direct(Box::new(Directive {
-            roster,
-            release,
-            goal: None,
-            checkpoint: None,
-            seal: None,
-        })));
+        self.direct(roster, release, None);
     }
 
     /// Starts on this disk, and hands epoch 7 to a trainer.
@@ -828,13 +805,7 @@ fn hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_s
         let (roster, release) = (Roster::first(Membership::numbered(2).unwrap()), (1, 7.into(), None));
         let goal = to_epoch_8().map(|goal| Goal { epoch: 7, stream: Stream::Fill, ..goal });
         let (roster, release) = (Some(roster), Some(release));
-        stage.order(Order::Direct(Box::new(Directive {
-            roster,
-            release,
-            goal,
-            checkpoint: None,
-            seal: None,
-        })));
+        stage.direct(roster, release, goal);
     };
     direct(&mut Stage::start(&disk, |_| false).unwrap());
     let mut stage = Stage::start_with(&disk, |_| false, |config| config.disk = DiskLimit::Bytes(3)).unwrap();
@@ -867,13 +838,7 @@ fn an_earlier_request_that_still_waits_takes_no_slice_from_a_later_one() {
     stage.welcome();
     stage.ask_for(3);
     let roster = Some(Roster::first(Membership::numbered(1).unwrap()));
-    stage.order(Order::Direct(Box::new(Directive {
-        roster,
-        release: None,
-        goal: None,
-        checkpoint: None,
-        seal: None,
-    })));
+    stage.direct(roster, None, None);
     stage.ask_on(LinkId(1001), 7);
     stage.release_epoch_7(to_epoch_8());
     assert_eq!(stage.last_report().asking, None);

@@ -1,0 +1,62 @@
+//! The worker as a holder in ballots.
+
+use reshuffle_wire::ballot::{FromHolder, ToHolder};
+
+use super::*;
+
+impl Stage {
+    fn ask_to_promise(&mut self, count: u64) {
+        self.order(Order::Ballot(ToHolder::Ask(self.record.run, ballot(count))));
+    }
+
+    fn propose_epoch_8(&mut self, count: u64) {
+        let mut proposal = JobRecord { number: ballot(count), is_committed: false, ..self.record.clone() };
+        let members = proposal.payload.roster.members.clone();
+        proposal.payload.release = Some(Release { serial: 2, epoch: 8, checkpoint: None, members });
+        self.order(Order::Ballot(ToHolder::Propose(Patch::between(None, &proposal).into())));
+    }
+
+    fn votes(&self) -> Vec<FromHolder> {
+        let vote = |message| if let ToMaster::Vote(vote) = message { Some(vote) } else { None };
+        self.told_master().into_iter().filter_map(vote).collect()
+    }
+}
+
+#[test]
+fn a_vote_waits_for_its_save_until_that_ends_or_has_hung_for_30_s() {
+    for outcome in ["saved", "failed", "hung"] {
+        let disk = disk_with_the_corpus();
+        let (mut stage, _) = Stage::in_epoch_7(&disk);
+        stage.is_stuck = |task| matches!(task, Task::SaveRecord(_));
+        stage.ask_to_promise(2);
+        (0..145).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.votes(), []);
+        disk.fail_writes(outcome == "failed");
+        if outcome != "hung" {
+            stage.is_stuck = |_| false;
+        }
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.votes(), [FromHolder::Promised { ballot: ballot(2), record: Some(ballot(1)) }]);
+        assert_eq!(stage.last_report().problem.is_none(), outcome == "saved");
+    }
+}
+
+#[test]
+fn a_promise_outlasts_a_restart() {
+    let disk = disk_with_the_corpus();
+    Stage::in_epoch_7(&disk).0.ask_to_promise(5);
+    let mut stage = Stage::start(&disk, |_| false).unwrap();
+    let master = stage.master();
+    stage.ask_to_promise(4);
+    assert!(stage.out.actions.contains(&Action::Close(master)));
+}
+
+#[test]
+fn trainers_get_nothing_of_a_release_that_is_only_proposed() {
+    let (mut stage, _) = Stage::in_epoch_7(&disk_with_the_corpus());
+    stage.ask_on(LinkId(1001), 8);
+    stage.ask_to_promise(2);
+    stage.propose_epoch_8(2);
+    assert_eq!(stage.votes().last(), Some(&FromHolder::Saved(ballot(2))));
+    assert_eq!((stage.last_report().asking, stage.first_answer(LinkId(1001))), (Some(8), None));
+}
