@@ -83,8 +83,7 @@ impl Expected {
 
     pub(crate) fn contradiction(&self, found: &JobKey) -> Option<String> {
         if self.corpus.is_some_and(|it| it != found.corpus) {
-            let how = "its corpus is another, or has changed, or has other --format or --exclude, or 0.1.0 began it \
-                       and it needs --corpus-rules 0.1.0";
+            let how = "its corpus is another, or has changed, or has other --format or --exclude";
             return Some(how.into());
         }
         let differs = self.seed.is_some_and(|it| it != found.seed)

@@ -218,7 +218,7 @@ impl Cluster {
         self.await_status(|status| {
             let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
             present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.len() >= usize::from(nodes.senders) + usize::from(relays)
+                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count() >= usize::from(nodes.senders) + usize::from(relays)
                 && masters.iter().all(|master| TcpStream::connect(master).is_ok())
         })
     }

@@ -71,6 +71,10 @@ impl CorpusFlags {
         self.corpus.is_some()
     }
 
+    pub fn names_a_manifest(&self) -> bool {
+        self.manifest.is_some()
+    }
+
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
         let corpus = self.selection.of(self.corpus.as_ref().context("give --corpus")?);
         let manifest =

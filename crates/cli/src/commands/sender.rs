@@ -44,7 +44,8 @@ pub fn run(args: Args) -> Result<()> {
         masters: masters.clone(),
         security: network.security().clone(),
     };
-    let manifest = search.first()?;
+    let earlier = if args.corpus.names_a_manifest() { Vec::new() } else { corpus.earlier_manifest_paths() };
+    let manifest = search.first(&earlier)?;
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
         // Reads stage what is missing, or say why they cannot.

@@ -32,12 +32,12 @@ pub struct ManifestSearch {
 }
 
 impl ManifestSearch {
-    /// Any manifest of the corpus. A master will say if it is not the job's.
-    pub fn first(&self) -> Result<Manifest> {
+    /// Any manifest of the corpus, such as one of an `earlier` version. A master will say if it is not the job's.
+    pub fn first(&self, earlier: &[PathBuf]) -> Result<Manifest> {
         // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-        match Manifest::open(&self.path) {
-            Ok(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
-            Err(_) => self.make(None),
+        match [&self.path].into_iter().chain(earlier).find_map(|path| Manifest::open(path).ok()) {
+            Some(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
+            None => self.make(None),
         }
     }
 
@@ -51,8 +51,8 @@ impl ManifestSearch {
             let problem = match self.try_to_make(wanted, rejected) {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => format!(
-                    "{} has other samples than the job began with; put the corpus back, or correct --corpus",
-                    self.corpus.location
+                    "{} has other samples than the job began with; put the corpus back, or correct --corpus; {}",
+                    self.corpus.location, indexing::IF_BEGUN_EARLIER
                 ),
                 Err(error) if is_a_mistake_in_the_flags(&error) => return Err(error.into()),
                 Err(error) => error.to_string(),

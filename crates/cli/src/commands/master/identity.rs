@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{ArgMatches, Command, parser::ValueSource};
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest};
 use reshuffle_master::{Expected, Saved};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing};
 use reshuffle_wire::status::CorpusPaths;
+
+use crate::commands::node::CorpusFlags;
 
 /// Which of the flags with a default were given. It adds no flag itself.
 #[derive(Clone, Copy)]
@@ -58,13 +60,17 @@ impl clap::Args for GivenFlags {
 pub struct GivenCorpus {
     corpus: CorpusSpec,
     manifest_path: PathBuf,
+    /// The user has named a manifest that exists, as opposed to one that this master is to make.
+    is_pinned: bool,
     /// A launch has only just listed the corpus, and this machine may not even see it.
     trusts_the_manifest: bool,
 }
 
 impl GivenCorpus {
-    pub fn new((corpus, manifest_path): (CorpusSpec, PathBuf), trusts_the_manifest: bool) -> Self {
-        Self { corpus, manifest_path, trusts_the_manifest }
+    pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
+        let (corpus, manifest_path) = flags.resolve()?;
+        let is_pinned = flags.names_a_manifest() && manifest_path.exists();
+        Ok(Self { corpus, manifest_path, is_pinned, trusts_the_manifest })
     }
 
     pub fn paths(&self) -> CorpusPaths {
@@ -77,9 +83,10 @@ impl GivenCorpus {
 
     /// The manifest for a new job.
     pub fn index(&self) -> Result<Manifest, CorpusError> {
+        let options = IndexOptions { has_begun: self.is_pinned, ..self.corpus.index_options() };
         match Manifest::open(&self.manifest_path) {
             Ok(manifest) if self.trusts_the_manifest => Ok(manifest),
-            _ => indexing::index(&self.corpus.location, &self.manifest_path, &self.corpus.index_options()),
+            _ => indexing::index(&self.corpus.location, &self.manifest_path, &options),
         }
     }
 

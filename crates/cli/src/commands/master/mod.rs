@@ -96,8 +96,7 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
-    let resolved = args.corpus.is_given().then(|| args.corpus.resolve()).transpose()?;
-    let corpus = resolved.map(|resolved| GivenCorpus::new(resolved, args.launch.is_some()));
+    let corpus = args.corpus.is_given().then(|| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
 
     let job = args.job.clone();
     let config = MasterConfig {
