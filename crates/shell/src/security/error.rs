@@ -64,5 +64,5 @@ impl From<SecurityError> for io::Error {
 
 /// The message that tells a caller why it is turned away before any state machine has heard from it.
 pub(crate) fn refusal(line: String) -> Bytes {
-    message::encode(&FromMaster { term: 0, order: Order::Refused(line) })
+    message::encode(&FromMaster { term: Default::default(), order: Order::Refused(line) })
 }
