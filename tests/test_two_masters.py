@@ -25,6 +25,8 @@ from etcd_server import Etcd
 
 EVICT_AFTER_S = 4
 EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
+# A worker that lists several masters needs this.
+NAMED = ("--job", "a")
 
 
 def flag(cluster, name, option):
@@ -129,7 +131,7 @@ def test_a_standby_serves_no_figures_of_the_job_and_a_master_that_lost_its_quoru
 
 
 def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus):
-    cluster = up(4, *EVICTING)
+    cluster = up(4, *EVICTING, *NAMED)
     both = f"{flag(cluster, 'm0', '--listen')},{describe_second_master(cluster)}"
     for name in ("r0", "s0", *cluster.workers):
         set_flag(cluster, name, "--master", both)
@@ -178,7 +180,7 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
 
 def slice_of_a_former_leader(up, *stopped):
     """Returns what `slice` says of m0's folder, and the keys that the trainer has got."""
-    cluster = up(3)
+    cluster = up(3, *NAMED)
     both = [flag(cluster, "m0", "--listen"), describe_second_master(cluster)]
     for name in ("r0", "s0", *cluster.workers):
         set_flag(cluster, name, "--master", ",".join(both))
@@ -345,7 +347,7 @@ def test_a_folder_of_an_earlier_run_does_not_rewrite_the_job(up, corpus):
 
 
 def test_a_wiped_first_member_leaves_a_blank_standby_for_the_job_that_has_grown(up, corpus):
-    cluster = up(1)
+    cluster = up(1, *NAMED)
     for name in ("w1", "w2"):
         folder = cluster.run.with_suffix(f".{name}")
         describe_copy(cluster, "w0", name, dir=folder)
@@ -362,7 +364,7 @@ def test_a_wiped_first_member_leaves_a_blank_standby_for_the_job_that_has_grown(
 
 
 def test_workers_gather_at_the_only_master_that_all_can_reach(up, corpus):
-    cluster = up(4)
+    cluster = up(4, *NAMED)
     cluster.epoch(0)
     first, second = flag(cluster, "m0", "--listen"), describe_second_master(cluster)
     cluster.restart("m1")
@@ -373,7 +375,7 @@ def test_workers_gather_at_the_only_master_that_all_can_reach(up, corpus):
 
 
 def test_an_idle_standby_raises_no_alarm_and_takes_no_change_of_membership(up):
-    cluster = up(3, "--evict-after", "1s")
+    cluster = up(3, "--evict-after", "1s", *NAMED)
     both = f"{flag(cluster, 'm0', '--listen')},{describe_second_master(cluster)}"
     cluster.restart("m1")
     cluster.signal("m0", signal.SIGSTOP)
@@ -416,7 +418,7 @@ def test_a_standby_that_has_met_a_leftover_folder_still_takes_over(up, corpus):
 
 
 def test_a_wiped_worker_takes_no_old_release_from_a_master_that_has_no_quorum(up, corpus):
-    cluster = up(3)
+    cluster = up(3, *NAMED)
     first, second = flag(cluster, "m0", "--listen"), describe_second_master(cluster)
     cluster.epoch(0)
     cluster.kill("m0")
@@ -482,7 +484,7 @@ def test_a_removed_worker_that_returns_with_a_later_record_undoes_nothing(up, co
 
 @pytest.mark.parametrize("remedy", ["the standby", "the operator"])
 def test_restarted_workers_wait_for_a_silent_standby_that_may_know_better(up, corpus, remedy):
-    cluster = up(3, *EVICTING)
+    cluster = up(3, *EVICTING, *NAMED)
     cluster.epoch(0)
     list_masters(
         cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster), wiped=["w0", "w1"]
@@ -509,7 +511,7 @@ def test_a_blank_standby_begins_no_job_while_the_first_master_is_silent(up, corp
 
 
 def test_a_new_job_begins_though_its_workers_gather_at_a_standby_and_a_third_master_is_silent(up, corpus):
-    cluster = up(2)
+    cluster = up(2, *NAMED)
     masters = flag(cluster, "m0", "--listen"), describe_second_master(cluster), f"127.0.0.1:{free_port()}"
     cluster.restart("m1")
     for name in ("r0", "s0", *cluster.workers):
@@ -531,7 +533,7 @@ def test_a_new_job_begins_though_its_workers_gather_at_a_standby_and_a_third_mas
 
 
 def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
-    cluster = up(3, *EVICTING)
+    cluster = up(3, *EVICTING, *NAMED)
     list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
     cluster.epoch(0)
     cluster.kill("w1")
@@ -546,7 +548,7 @@ def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
 
 
 def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up):
-    cluster, rest = up(3), ["w1", "w2"]
+    cluster, rest = up(3, *NAMED), ["w1", "w2"]
     standby = describe_second_master(cluster)
     cluster.restart("m1")
     list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
@@ -568,7 +570,7 @@ def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up
 
 def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader(up, tmp_path):
     """The former leader sees just what it would after a power cut, if the job had only shrunk."""
-    cluster, rest = up(3), ["w1", "w2"]
+    cluster, rest = up(3, *NAMED), ["w1", "w2"]
     standby, folder = describe_second_master(cluster), flag(cluster, "w0", "--dir")
     cluster.restart("m1")
     list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
@@ -595,7 +597,7 @@ def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_
 
 def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped(up):
     """The former leader sees a power cut in a job that has only shrunk, which has taken two disks."""
-    cluster, grown = up(3), ["w0", "w2"]
+    cluster, grown = up(3, *NAMED), ["w0", "w2"]
     standby = describe_second_master(cluster)
     cluster.restart("m1")
     list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
@@ -620,7 +622,7 @@ def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_
 
 def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
     earlier = stopped_after_four_epochs(up(3))
-    cluster = up(3)
+    cluster = up(3, *NAMED)
     cluster.epoch(0)
     standby = describe_second_master(cluster)
     set_flag(cluster, "m1", "--dir", earlier.nodes["m0"]["dir"])
@@ -737,7 +739,7 @@ def assert_standby_is_not_elected(cluster, old):
 
 
 def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tmp_path):
-    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    cluster, old = up(3, *EVICTING, *NAMED), ["w1", "w2"]
     new = replace_frozen_workers(cluster, corpus, old, tmp_path)
 
     # To the rest, this is a cut. The standby has only its record to go by.
@@ -750,7 +752,7 @@ def test_replaced_workers_that_wake_are_no_majority_for_a_standby(up, corpus, tm
 
 
 def test_replaced_workers_that_were_turned_away_elect_no_standby_that_has_no_record(up, corpus, tmp_path):
-    cluster, old = up(3, *EVICTING), ["w1", "w2"]
+    cluster, old = up(3, *EVICTING, *NAMED), ["w1", "w2"]
     new = replace_frozen_workers(cluster, corpus, old, tmp_path)
     cluster.kill("m1")
     for name in old:
@@ -920,7 +922,7 @@ def test_a_release_that_no_worker_could_save_outlives_the_masters_record(up, dis
 
 
 def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, corpus):
-    cluster = up(3, "--seed", 1)
+    cluster = up(3, "--seed", 1, *NAMED)
     cluster.epoch(0)
     other = describe_second_master(cluster)
     set_flag(cluster, "m1", "--seed", 2)

@@ -7,12 +7,13 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_master::Record;
+use reshuffle_master::Saved;
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
-    control::{FromMaster, JobState, Order, Roster, ToMaster},
+    control::{FromMaster, Order, RunId, Term, ToMaster},
     message,
+    record::{Decisions, JobHolder, JobRecord},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,8 +25,9 @@ fn a_change_is_given_longer_than_the_status_before_it() {
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 1));
-        let state = JobState::new(spec, Roster::first(Membership::numbered(1).unwrap()), None);
-        let answer = FromMaster { term: 1, order: Order::Status(Record::new(1, state).status().into()) };
+        let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(1).unwrap()));
+        let saved = Saved { holder: JobHolder::new(record.number, record), ..Saved::default() };
+        let answer = FromMaster { term: Term(1), order: Order::Status(saved.status().unwrap().into()) };
         let (mut link, _) = listener.accept().unwrap();
         for takes in [Duration::ZERO, TIMEOUT + Duration::from_secs(1)] {
             let mut prefix = [0; message::LENGTH_BYTES];

@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     fs,
     net::TcpStream,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
