@@ -71,7 +71,7 @@ impl Launch {
     pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<(Start, Option<Manifest>)> {
         let mut found = Findings::default();
         let mut start = self.await_the_others(meeting, &mut found)?;
-        let offered = start.roles.0.pop_if(|(kind, _)| start.is_late() && *kind == NodeKind::Master);
+        let offered = start.roles.0.pop_if(|(kind, _)| start.joining.is_some() && *kind == NodeKind::Master);
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
         let record = self.record_of(&start);
@@ -432,7 +432,7 @@ impl Launch {
                 &path,
                 &IndexOptions { refresh: true, ..corpus.index_options() },
             )?
-        } else if let Ok(kept) = Manifest::open(&self.folder.manifest())
+        } else if let Ok(kept) = Manifest::open(&self.folder.last_manifest())
             && kept.is_of_an_earlier_version()
             && kept.check_selection(&corpus.selection).is_ok()
             && earlier_jobs

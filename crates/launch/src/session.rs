@@ -153,7 +153,7 @@ impl<'a> Session<'a> {
 
     fn write_report(&mut self, path: &Path) -> Result<()> {
         let recorded = FileLedger::read(&self.launch.folder.node_dir(Role::Master)).ok().flatten();
-        self.take_status(recorded.map(|record| record.status()));
+        self.take_status(recorded.and_then(|saved| saved.status()));
         self.ask_for_status();
         let page = report::render(self.status.as_ref().context("no master has answered")?)?;
         write_output(path, page.as_bytes()).with_context(|| format!("cannot write {}", path.display()))

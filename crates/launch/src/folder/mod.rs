@@ -204,7 +204,7 @@ impl MachineFolder {
     pub fn record(&self, launch: &LastLaunch) -> io::Result<()> {
         let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
         let json = serde_json::to_vec(launch)?;
-        self.handle.swap_in(&current, &next, || overwrite(&next, &json)?.sync_data())
+        self.claims().own.handle.swap_in(&current, &next, || overwrite(&next, &json)?.sync_data())
     }
 
     /// Writes again what marks the folder as ours, if that has been deleted under the launch. The nodes make their
@@ -232,7 +232,7 @@ impl MachineFolder {
         for log in logs.filter(|entry| entry.file_name().to_str().is_some_and(is_a_nodes_log)) {
             fs::remove_file(log.path())?;
         }
-        Ok(self.handle.sync()?)
+        Ok(self.claims().own.handle.sync()?)
     }
 
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.

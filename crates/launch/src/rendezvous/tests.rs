@@ -241,7 +241,7 @@ fn a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run
         meeting.pass(2, &[0, 1], &prepared(1));
         let launch = meeting.start_of(1).unwrap().launch;
         meeting.pass(10, &[0], &Stage::Running);
-        let last = after(1, launch, Vec::new()).last.filter(|_| is_same_folder);
+        let last = after(1, launch.0, Vec::new()).last.filter(|_| is_same_folder);
         meeting.say(2, &ToHead::Arrive(with_standby(Arrival { last, ..arrival(2, "2") }).into(), None));
         meeting.pass(2, &[0, 2], &Stage::Running);
         assert_eq!(meeting.start_of(2).unwrap().worker, "w1");
