@@ -6,11 +6,14 @@ use bytes::Bytes;
 use reshuffle_node::Time;
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
-    control::{FromMaster, Order, Term, ToMaster},
+    control::{FromMaster, Order, Term},
     message,
 };
 
-use crate::network::{End, Host};
+use crate::{
+    impostor::Impostor,
+    network::{End, Host},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -57,6 +60,10 @@ pub enum Fault {
     Replace,
     /// Those processes call a master.
     WakeReplaced,
+    /// A ledger's saves do not end. This and the next are only in jobs that are aimed at ledgers.
+    HangSaves,
+    /// An operator forces a master to go on with the members that it hears.
+    Force,
 }
 
 impl Fault {
@@ -75,7 +82,7 @@ impl Fault {
 pub enum Repair {
     Disk(usize),
     DeadDisk(usize),
-    Ledger,
+    Impostor(Host),
     Corpus,
     StepDown(Host),
     ChangeSides(usize),
@@ -96,8 +103,10 @@ pub struct Injection {
     /// The serial of the last release that any master has sent, and whether the next is to go unheard.
     pub last_release: u64,
     pub awaits_release: bool,
-    /// The hellos of processes that were replaced, with how many releases there had been.
-    pub frozen: Vec<(u64, ToMaster)>,
+    /// The processes that were replaced, with how many releases there had been.
+    pub frozen: Vec<(u64, Impostor)>,
+    /// How many have been started.
+    pub impostors: usize,
     pub first_welcome: Option<(Term, Bytes)>,
 }
 

@@ -1,41 +1,35 @@
-//! Hellos that a holder of the worker's key makes up.
+//! Records and promises that a holder of the worker's key makes up.
 
+use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{Release, RoleInfo, ToMaster},
-    election::{Ballot, Proposal, ProposedRelease, Voter},
+    control::{Generation, MasterId, Release, RoleInfo, Term, ToMaster, WorkerInfo},
+    record::JobHolder,
 };
 
-use crate::{network::Host, world::World};
+use crate::{impostor::Impostor, world::World};
 
 impl World {
-    /// Only to a master that has sealed its record, since one that has not must believe the disks of 0.1.0.
-    pub fn forge_hello(&mut self) {
-        let master = Host::Master(self.random.below(self.scenario.masters));
-        let record = self.ledger_store(master).borrow().record.clone();
-        let Some(record) = record.filter(|record| record.sealed_under.is_some()) else { return };
-        let (mut state, members) = (record.state, Membership::numbered(1).expect("one is enough"));
-        let (serial, epoch, run) = (state.serial() + 1, 999, state.roster.run);
-        let (mut remembered, mut voter) = (None, Voter::default());
-        voter.promised = Ballot { term: record.term + self.random.below(2) as u64, master: u32::MAX };
-        match self.random.below(3) {
-            0 => {
-                state.set_release(Release { serial, epoch, checkpoint: None, members });
-                remembered = Some(state);
+    /// It starts from a true record, and keeps that one's seal.
+    pub fn forge_record(&mut self, until: Time) {
+        let [source, master] = [(); 2].map(|()| self.random.below(self.scenario.masters));
+        let Some(mut record) = self.ledger_stores[source].record().cloned() else { return };
+        let mut promised = record.number;
+        match self.random.below(4) {
+            0 => promised.term = Term(u64::MAX / 2 - 1),
+            1 => promised.generation = Generation(u64::MAX / 2 - 1),
+            kind => {
+                let members = Membership::numbered(1).expect("one is enough");
+                let serial = record.payload.serial() + 1;
+                record.payload.release = Some(Release { serial, epoch: 999, checkpoint: None, members });
+                record.number.term.0 += self.random.below(2) as u64;
+                (record.number.master, record.is_committed) = (MasterId(u32::MAX), kind == 2);
             }
-            1 => {
-                let (checkpoint, uncoded_bytes, is_early) = Default::default();
-                let members = Some(members);
-                let release =
-                    Some(ProposedRelease { epoch, checkpoint, members, uncoded_bytes, run, is_early });
-                voter.accepted = Some(Proposal { ballot: voter.promised, serial, release });
-            }
-            _ => voter.promised.term = u64::MAX / 2 - 1,
         }
-        let role = RoleInfo::Worker { disk: Default::default(), remembered, seal: None, launch: None }.into();
-        let hello =
-            ToMaster::Hello { term_seen: 0, name: "liar".into(), incarnation: 0, role, voter: voter.into() };
-        self.requests.borrow_mut().push((master, hello));
-        self.wake(Host::Operator, self.now);
+        let (job, role) = (record.payload.name.clone(), RoleInfo::Worker(WorkerInfo::default()).into());
+        let holder = JobHolder::new(promised, record);
+        let (term_seen, name) = (holder.promised().term, "liar".into());
+        let hello = ToMaster::Hello { job, term_seen, name, incarnation: 0, role };
+        self.run_impostor(Impostor::new(hello, holder), master, until);
     }
 }

@@ -49,6 +49,9 @@ impl World {
             (self.random.pick(&self.scenario.nodes()), self.random.below(self.folders.len()));
         let (until, disk) = (self.now + lasts, self.folders[worker].disk.clone());
         let master = self.leader.unwrap_or(Host::Master(0));
+        let any_master = Host::Master(self.random.below(self.scenario.masters));
+        let ledger =
+            if !self.scenario.shares_a_ledger && self.random.one_in(4) { any_master } else { master };
         self.note(format_args!("FAULT {fault:?} for {lasts:?}, at {node} or else w{worker}"));
         *self.injection.counts.entry(fault).or_default() += 1;
         self.injection.repaired_at = self.injection.repaired_at.max(until);
@@ -113,31 +116,28 @@ impl World {
                 self.expire_lease();
             }
             Fault::StaleOrder => self.replay_old_order(node),
-            Fault::FailSaves => {
-                self.ledger_store(master).borrow_mut().saves_fail = true;
-                self.repair_after(lasts, Repair::Ledger);
-            }
+            Fault::FailSaves => self.ledger_store(ledger).fails_until = until,
+            Fault::HangSaves => self.ledger_store(ledger).hangs_until = until,
             Fault::LoseRecord | Fault::OlderRecord => {
-                self.lose_record(master, fault == Fault::OlderRecord, lasts)
+                self.lose_record(ledger, fault == Fault::OlderRecord, lasts)
             }
+            Fault::Force => self.force(any_master),
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
             }
             Fault::UnheardRelease => self.injection.awaits_release = true,
             Fault::Replace => self.replace_most_workers(lasts)?,
-            Fault::WakeReplaced => self.wake_replaced_workers(),
-            Fault::Forgery => self.forge_hello(),
+            Fault::WakeReplaced => self.wake_replaced_workers(until),
+            Fault::Forgery => self.forge_record(until),
             Fault::Launch => self.launch(lasts)?,
             Fault::Join | Fault::Leave => {
                 let names = vec![Host::Worker(worker).to_string()];
                 let (add, remove) = if fault == Fault::Join { (names, vec![]) } else { (vec![], names) };
                 // An operator may well turn to a master that no longer leads.
-                let any_master = Host::Master(self.random.below(self.scenario.masters));
                 let master = if self.random.one_in(4) { any_master } else { master };
-                let requests = [ToMaster::ChangeMembers { add, remove, force: false }, ToMaster::AskStatus];
-                self.requests.borrow_mut().extend(requests.map(|request| (master, request)));
-                self.wake(Host::Operator, self.now);
+                self.request(master, ToMaster::ChangeMembers { add, remove, force: false });
+                self.request(master, ToMaster::AskStatus);
             }
         }
         Ok(())
@@ -158,11 +158,7 @@ impl World {
                 self.cut_power(Host::Worker(worker), Duration::from_millis(100))?;
                 self.judge.disk_repaired(worker);
             }
-            Repair::Ledger => {
-                for ledger_store in &self.ledger_stores {
-                    ledger_store.borrow_mut().saves_fail = false;
-                }
-            }
+            Repair::Impostor(host) => self.stop(host, Duration::ZERO, true),
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
@@ -177,10 +173,11 @@ impl World {
     /// A worker is paused too, so that the next master has reason to release something else.
     pub fn cut_off_if_releasing(&mut self, from: End, body: &[u8]) {
         let (Host::Master(_), Host::Worker(_)) = (from.host, from.peer) else { return };
-        let Ok(FromMaster { order: Order::Direct(directive), .. }) = message::decode(body) else { return };
-        let Some((serial, ..)) = directive.release.filter(|it| it.0 > self.injection.last_release) else {
+        let Ok(FromMaster { order: Order::Direct(_), .. }) = message::decode(body) else { return };
+        let serial = self.judge.last_directed(from.host).map_or(0, |(_, state)| state.serial());
+        if serial <= self.injection.last_release {
             return;
-        };
+        }
         self.injection.last_release = serial;
         if !std::mem::take(&mut self.injection.awaits_release) || self.injection.is_over {
             return;
@@ -280,7 +277,10 @@ impl World {
         else {
             return;
         };
-        let end = process.ends.values().find(|end| matches!(end.peer, Host::Master(_)));
+        let end = process
+            .ends
+            .values()
+            .find(|end| matches!(end.peer, Host::Master(_)) && !matches!(node, Host::Master(_)));
         if let Some(&end) = end.filter(|_| *term < self.judge.term_seen_by(node)) {
             process.inbox.push_back((end, Packet::Message(welcome.clone())));
             self.wake(node, self.now);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use reshuffle_node::Time;
 use reshuffle_plan::{Checkpoint, Membership, Portion};
-use reshuffle_wire::control::{JobState, Launch, Release};
+use reshuffle_wire::control::{BallotNumber, JobState, Launch, Release};
 
 use crate::{network::Host, random::Random, scenario::Scenario};
 
@@ -14,6 +14,8 @@ pub type Wish = (Portion, Option<Membership>);
 const SKIPPED_PERCENT: [u32; 6] = [0, 0, 0, 5, 50, 90];
 
 pub struct Launcher {
+    /// The record that it goes by.
+    pub record: BallotNumber,
     pub release: Option<Release>,
     pub roster: Membership,
     pub launch: Launch,
@@ -55,6 +57,7 @@ impl Launcher {
         let resumes = scenario.trainers_resume;
         let skipped_percent = [0, if resumes { random.pick(&SKIPPED_PERCENT) } else { 0 }];
         Self {
+            record: BallotNumber::default(),
             release,
             roster,
             launch: Launch::default(),
@@ -75,8 +78,8 @@ impl Launcher {
         }
     }
 
-    pub fn follow(&mut self, state: &JobState) {
-        self.is_filling = state.is_filling;
+    pub fn follow(&mut self, record: BallotNumber, state: &JobState) {
+        (self.record, self.is_filling) = (record, state.is_filling);
         if self.release != state.release {
             (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
             self.anew = None;

@@ -22,12 +22,16 @@ pub struct Launches {
 impl Launches {
     pub fn first(members: Membership, nodes: Vec<Host>) -> Self {
         let nodes = nodes.into_iter().filter(|node| matches!(node, Host::Master(_) | Host::Worker(_)));
-        Self { members: vec![members], of: nodes.map(|node| (node, 1)).collect(), stale_until: Time::ZERO }
+        Self {
+            members: vec![members],
+            of: nodes.map(|node| (node, LaunchId(1))).collect(),
+            stale_until: Time::ZERO,
+        }
     }
 
     /// Zero if there has been none, as in a roster.
     pub fn latest(&self) -> LaunchId {
-        self.members.len() as LaunchId
+        LaunchId(self.members.len() as u64)
     }
 
     pub fn id_of(&self, node: Host) -> Option<LaunchId> {
@@ -35,7 +39,7 @@ impl Launches {
     }
 
     pub fn members_for(&self, node: Host) -> Option<&Membership> {
-        Some(&self.members[self.id_of(node)? as usize - 1])
+        Some(&self.members[self.id_of(node)?.0 as usize - 1])
     }
 
     pub fn is_stale(&self, node: Host) -> bool {

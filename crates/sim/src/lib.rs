@@ -20,6 +20,7 @@ mod fabric;
 mod faults;
 mod forgery;
 pub mod fuzz;
+mod impostor;
 mod inject;
 mod judge;
 mod launcher;
@@ -27,6 +28,7 @@ mod launches;
 mod ledger;
 mod masters;
 mod network;
+mod operator;
 mod pool;
 mod processes;
 mod random;
@@ -44,7 +46,7 @@ pub use self::{
     faults::Fault,
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
-        FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
+        FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
         FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED,
         FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED,
     },

@@ -1,24 +1,53 @@
 //! Which master runs. With a shared ledger one is elected, as by etcd. Without, all run side by side, each
 //! with a record of its own, and only the workers keep them apart.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
+use bytes::Bytes;
 use reshuffle_master::Master;
-use reshuffle_node::Vitals;
-use reshuffle_wire::{
-    control::{FromMaster, Order, ToMaster},
-    message::{self, LENGTH_BYTES},
-};
+use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_plan::JobSpec;
 
 use crate::{
     faults::Repair,
     judge::Verdict,
-    ledger::LedgerStore,
-    network::{End, Host, Packet},
+    network::Host,
+    processes::RESTART_AFTER,
     world::{Event, Process, World},
 };
 
 const ELECTION_EVERY: Duration = Duration::from_millis(250);
+
+/// A master, with what the shell does for it.
+struct HostedMaster {
+    master: Master,
+    /// The job's settings, and when the corpus will have been indexed.
+    indexing: Option<(JobSpec, Time)>,
+    yields: Rc<Cell<bool>>,
+}
+
+impl Machine for HostedMaster {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.master.receive(now, link, body, out);
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        self.master.closed(now, link, out);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        if let Some((spec, _)) = self.indexing.take_if(|(_, ends_at)| now >= *ends_at) {
+            self.master.offer_settings(spec);
+        }
+        let wake = self.master.poll(now, out);
+        self.yields.set(self.master.should_yield(now));
+        wake
+    }
+
+    fn vitals(&self, now: Time) -> Option<Vitals> {
+        self.master.vitals(now)
+    }
+}
 
 impl World {
     pub fn hold_election(&mut self) -> Verdict {
@@ -36,6 +65,10 @@ impl World {
         if self.leader.is_some_and(|leader| standbys.iter().any(|&it| launch_of(it) > launch_of(leader))) {
             self.expire_lease();
         }
+        if let Some(leader) = self.leader.filter(|_| self.leader_yields.get() && !standbys.is_empty()) {
+            self.note(format_args!("{leader} gives the lease up"));
+            self.stop(leader, RESTART_AFTER, true);
+        }
         if self.leader.is_some() || standbys.is_empty() {
             return Ok(());
         }
@@ -44,33 +77,21 @@ impl World {
         self.take_over(host)
     }
 
-    pub fn stands_by(&self, host: Host) -> bool {
-        self.scenario.shares_a_ledger
-            && self.processes.get(&host).is_some_and(|it| self.now >= it.paused_until)
-    }
-
-    /// As a [`Standby`](reshuffle_master::Standby) does, that has no copy of the record.
-    pub fn answer_as_standby(&mut self, end: End, packet: Packet) {
-        let Packet::Message(body) = packet else { return };
-        if let Ok(ToMaster::AskStanding { .. }) = message::decode(&body) {
-            let order = Order::Standing(self.scenario.master_config(end.host, 0).standing_by(None));
-            let answer = message::encode(&FromMaster { term: 0, order }).slice(LENGTH_BYTES..);
-            self.transmit(end.other(), Packet::Message(answer));
-        }
-        self.transmit(end.other(), Packet::Close);
-    }
-
     fn take_over(&mut self, host: Host) -> Verdict {
         self.note(format_args!("{host} takes over its ledger"));
-        let ledger_store = self.ledger_store(host);
-        let (ledger, found) = (LedgerStore::elect(&ledger_store), ledger_store.borrow().record.clone());
-        let config = self.scenario.master_config(host, self.random.any() as u32);
-        let outcome = Master::take_over(config, found, ledger, self.now);
-        self.judge_saves(host)?;
-        match outcome {
-            Ok(master) => self.processes.insert(host, Process::new(Some(Box::new(master)))),
+        let is_etcd = self.scenario.shares_a_ledger;
+        let (ledger, found) = (self.ledger_store(host).elect(is_etcd), self.ledger_store(host).saved.clone());
+        let config = self.scenario.master_config(host, &mut self.random);
+        self.judge.took_over(host, config.id, &found.clone().unwrap_or_default(), &self.scenario);
+        let master = match Master::new(config, found, Box::new(ledger.clone()), self.now) {
+            Ok(master) => master,
             Err(why) => return self.exit(host, why),
         };
+        let indexing = Some((self.scenario.spec.clone(), self.now + self.random.millis(1..2000)));
+        self.leader_yields = Rc::default();
+        let hosted = HostedMaster { master, indexing, yields: self.leader_yields.clone() };
+        self.processes.insert(host, Process::new(Some(Box::new(hosted))));
+        self.ledger_handles.insert(host, ledger);
         self.wake(host, self.now);
         Ok(())
     }
@@ -92,9 +113,7 @@ impl World {
         leaders.sort();
         let Some((_, leader)) = leaders.pop() else { return };
         self.leader = Some(leader);
-        if let Some(record) = &self.ledger_store(leader).borrow().record {
-            self.tell_launcher(leader, &record.state);
-        }
+        self.tell_launcher(leader);
         if self.injection.is_over && self.judge.history.is_lost() {
             for (_, rival) in leaders {
                 self.lose_record(rival, false, Duration::from_secs(10));
@@ -113,12 +132,12 @@ impl World {
     /// Loses the master's record, or puts an older one back.
     pub fn lose_record(&mut self, master: Host, put_back: bool, down_for: Duration) {
         self.stop(master, down_for, true);
-        self.judge.history.record_was_lost();
-        let ledger_store = self.ledger_store(master);
+        let (roll, store) = (self.random.any() as usize, self.ledger_store(master));
         // The lease is kept with the record, so no master has it now.
-        drop(LedgerStore::elect(&ledger_store));
-        let ledger_store = &mut *ledger_store.borrow_mut();
-        ledger_store.record =
-            (put_back && !ledger_store.backups.is_empty()).then(|| self.random.pick(&ledger_store.backups));
+        store.elect(false);
+        store.saved =
+            roll.checked_rem(store.backups.len()).filter(|_| put_back).map(|at| store.backups[at].clone());
+        let was_put_back = store.saved.is_some();
+        self.judge.history.record_was_lost(was_put_back);
     }
 }

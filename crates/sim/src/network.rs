@@ -22,6 +22,8 @@ pub enum Host {
     /// A worker, and a local rank on its machine.
     Trainer(usize, u16),
     Operator,
+    /// Not a place, but one [process](crate::impostor) that calls under a worker's name.
+    Impostor(usize),
 }
 
 impl fmt::Display for Host {
@@ -33,6 +35,7 @@ impl fmt::Display for Host {
             Self::Worker(number) => write!(f, "w{number}"),
             Self::Trainer(worker, rank) => write!(f, "t{worker}.{rank}"),
             Self::Operator => f.write_str("operator"),
+            Self::Impostor(number) => write!(f, "x{number}"),
         }
     }
 }
@@ -50,6 +53,10 @@ impl End {
     /// Whether one worker has accepted it from another.
     pub fn is_from_peer(self) -> bool {
         !self.dialled && matches!((self.host, self.peer), (Host::Worker(_), Host::Worker(_)))
+    }
+
+    pub fn has_dialled(self) -> bool {
+        self.dialled
     }
 
     pub fn other(self) -> Self {

@@ -5,14 +5,14 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_master::{MasterConfig, Sealer};
-use reshuffle_node::{Exit, Follower, Identity, Machine, Memory, Vitals};
+use reshuffle_master::{Expected, MasterConfig, Sealer};
+use reshuffle_node::{Exit, Identity, Machine, Memory};
 use reshuffle_plan::DiskLimit;
 use reshuffle_relay::{Relay, RelayConfig};
 use reshuffle_sender::SenderConfig;
-use reshuffle_store::{OpenError, Snapshot};
+use reshuffle_store::OpenError;
 use reshuffle_wire::{
-    control::ToMaster,
+    control::{MasterId, RunId},
     local::{LocalRank, NO_LEASE},
 };
 use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
@@ -20,10 +20,10 @@ use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
 use crate::{
     clients::{Folder, Operator, Trainer, TrainerConfig},
     corpus::{InlineSender, MemoryCorpus},
-    faults::Fault,
     judge::Verdict,
     network::{Host, Packet},
     pool::SimulatedPool,
+    random::Random,
     scenario::{Scenario, WorkerSetup},
     validator::Validator,
     world::{Event, Process, World},
@@ -31,8 +31,7 @@ use crate::{
 
 /// Shorter than the default, as simulated epochs are.
 const TRUST_HASHES_FOR: Duration = Duration::from_secs(2);
-const RESTART_AFTER: Duration = Duration::from_millis(500);
-const OPERATOR_LOOKS_EVERY: Duration = Duration::from_secs(2);
+pub const RESTART_AFTER: Duration = Duration::from_millis(500);
 /// Ample for every scenario, and little enough that the largest job a fuzzer can describe is planned quickly.
 const MEMORY: Memory = Memory { bytes: 2 << 20 };
 
@@ -41,28 +40,44 @@ impl Scenario {
         (0..self.masters).map(|master| Host::Master(master).to_string()).collect()
     }
 
-    pub fn master_config(&self, master: Host, incarnation: u32) -> MasterConfig {
+    pub fn master_config(&self, master: Host, random: &mut Random) -> MasterConfig {
+        let link = self.link.clone();
         MasterConfig {
-            incarnation,
-            spec: self.spec.clone(),
+            incarnation: random.any() as u32,
+            id: MasterId(random.any() as u32),
+            fresh_run: RunId(random.any().into()),
+            job: self.job.clone(),
+            expected: if random.one_in(2) { Expected::exactly(&self.spec) } else { Expected::default() },
             members: self.members_for(master),
             launch: self.launches.id_of(master),
-            link: self.link.clone(),
+            link: Arc::new(move |_| link.clone()),
             corpus: Default::default(),
             evict_after: self.evict_after,
-            sealer: Sealer::new(b"the masters' key"),
-            objection_to_founding: None,
+            sealer: if self.has_credentials { Sealer::new(b"the masters' key") } else { Sealer::default() },
         }
     }
 
     pub fn sender_config(&self, identity: Identity) -> SenderConfig {
         let (masters, sizes) = (self.master_addresses(), self.spec.sizes.clone());
-        SenderConfig { identity, masters, corpus: MemoryCorpus::DIGEST, sizes, memory: MEMORY }
+        SenderConfig {
+            job: self.job.clone(),
+            identity,
+            masters,
+            corpus: MemoryCorpus::DIGEST,
+            sizes,
+            memory: MEMORY,
+        }
     }
 
     pub fn relay(&self, identity: Identity) -> Relay {
         let (masters, memory) = (self.master_addresses(), Memory { bytes: u64::MAX });
-        Relay::new(RelayConfig { address: identity.name.clone(), identity, masters, memory })
+        Relay::new(RelayConfig {
+            job: self.job.clone(),
+            address: identity.name.clone(),
+            identity,
+            masters,
+            memory,
+        })
     }
 
     pub fn worker(
@@ -81,6 +96,7 @@ impl Scenario {
         let config = WorkerConfig {
             fresh_store_identity: u64::from(identity.incarnation) + 1,
             identity,
+            job: self.job.clone(),
             masters: self.master_addresses(),
             launch: self.launches.id_of(Host::Worker(worker)),
             disk: match self.workers[worker] {
@@ -145,6 +161,7 @@ impl World {
                 }
             }
             Host::Operator => Box::new(Operator(self.requests.clone())),
+            Host::Impostor(_) => return Ok(()),
         };
         self.processes.insert(host, Process::new(Some(machine)));
         self.wake(host, self.now);
@@ -169,6 +186,7 @@ impl World {
             }
         }
         self.leader.take_if(|leader| *leader == host);
+        self.ledger_handles.remove(&host);
         self.after(down_for, Event::Start(host));
     }
 
@@ -179,6 +197,8 @@ impl World {
             (Host::Master(_), Exit::Deposed(_)) => {}
             (_, Exit::Fatal(line))
                 if self.scenario.launches.is_stale(host) && line.contains("later launch") => {}
+            (Host::Worker(_), Exit::Fatal(line))
+                if self.injection.impostors > 0 && line.contains("already running") => {}
             (Host::Worker(worker), _) if self.judge.first_slice_exceeds_disk(worker) => {
                 self.scenario.workers[worker].disk_bytes = None;
             }
@@ -186,60 +206,6 @@ impl World {
         }
         self.processes.entry(host).or_insert_with(|| Process::new(None));
         self.stop(host, RESTART_AFTER, true);
-        Ok(())
-    }
-
-    /// After a record was lost, a master may have to ask whether a worker's folder is the job's.
-    fn vouch_for_a_folder(&mut self) {
-        let was_lost =
-            [Fault::LoseRecord, Fault::OlderRecord].iter().any(|it| self.injection.counts.contains_key(it));
-        if !was_lost || !self.injection.is_over {
-            return;
-        }
-        for master in (0..self.scenario.masters).map(Host::Master) {
-            let vitals = self.processes.get(&master).and_then(|it| it.machine.as_ref()?.vitals(self.now));
-            let Some(Vitals::Leader(status)) = vitals else { continue };
-            if status
-                .next
-                .and_then(|it| it.blocked)
-                .is_some_and(|line| line.contains("go on from that folder"))
-            {
-                let word = ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true };
-                self.requests.borrow_mut().push((master, word));
-                self.wake(Host::Operator, self.now);
-            }
-        }
-    }
-
-    /// An operator restarts a worker with more disk, if it says that it needs that and really does.
-    /// If the job has had to begin anew, one that remembers the run before is wiped.
-    pub fn act_as_operator(&mut self) -> Verdict {
-        self.after(OPERATOR_LOOKS_EVERY, Event::OperatorLooks);
-        self.vouch_for_a_folder();
-        for worker in 0..self.folders.len() {
-            let host = Host::Worker(worker);
-            let vitals = self.processes.get(&host).and_then(|it| it.machine.as_ref()?.vitals(self.now));
-            let is_of_another_run = matches!(&vitals, Some(Vitals::Follower(Follower { problem: Some(line), .. })) if line.contains("another run"));
-            let complaint = match vitals {
-                Some(Vitals::Follower(Follower { worker: Some(report), .. })) if report.is_blocked => {
-                    Some(report)
-                }
-                _ => None,
-            };
-            // The released slice is a reason only until trainers have asked for the next.
-            if let Some(report) = complaint
-                && (self.judge.slice_exceeds_disk(worker)
-                    || report.asking.is_none() && self.judge.released_slice_exceeds_disk(worker))
-            {
-                self.note(format_args!("{host} is given more disk"));
-                self.scenario.workers[worker].disk_bytes = None;
-                self.stop(host, RESTART_AFTER, true);
-            }
-            if is_of_another_run && self.injection.is_over && self.judge.history.is_lost() {
-                self.note(format_args!("{host} is given an empty folder"));
-                self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
-            }
-        }
         Ok(())
     }
 }

@@ -18,7 +18,6 @@ impl World {
         let names = workers.iter().map(|&worker| Host::Worker(worker).to_string());
         let members = Membership::new(names).expect("there is at least one");
         self.note(format_args!("LAUNCH on {:?} with masters {masters:?}", members.names()));
-        self.judge.launched(members.clone());
         self.scenario.launches.members.push(members);
 
         let odds_of_new = self.random.pick(&[1, 3, 1000, 1000]);
@@ -36,6 +35,7 @@ impl World {
             }
             self.join_latest_launch(master, down_for);
         }
+        self.judge.launched(self.scenario.launches.latest());
         // Time enough for the old side to evict the new, and go on to later releases.
         let others_run_for = 2 * others_run_for;
         self.scenario.launches.stale_until = self.now + others_run_for;

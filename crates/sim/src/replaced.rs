@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use reshuffle_node::{Action, Outbox};
+use reshuffle_node::{Action, Outbox, Time};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::ToMaster,
     message::{self, LENGTH_BYTES},
 };
+use reshuffle_worker::WorkerRecord;
 
-use crate::{judge::Verdict, network::Host, world::World};
+use crate::{impostor::Impostor, judge::Verdict, network::Host, world::World};
 
 impl World {
     /// Most workers freeze at once, and others take their names on empty disks.
@@ -21,7 +22,9 @@ impl World {
         let first = self.random.below(workers);
         for worker in (first..=first + workers / 2).map(|it| it % workers) {
             let hello = self.next_hello_of(Host::Worker(worker));
-            self.injection.frozen.extend(hello.map(|hello| (releases, hello)));
+            let saved = WorkerRecord::read(&self.folders[worker].disk).ok().flatten();
+            let frozen = hello.zip(saved).map(|(hello, saved)| Impostor::new(hello, saved.holder));
+            self.injection.frozen.extend(frozen.map(|process| (releases, process)));
             self.swap_disk(worker, &Snapshot::default(), lasts / 10)?;
         }
         Ok(())
@@ -39,14 +42,15 @@ impl World {
         })
     }
 
-    /// Those that the job has gone on without call one master. The judge knows nothing of them, so it objects if that
-    /// one takes them for a quorum.
-    pub fn wake_replaced_workers(&mut self) {
-        let (releases, master) =
-            (self.launcher.borrow().releases, Host::Master(self.random.below(self.scenario.masters)));
+    /// Those that the job has gone on without call one master, and vote if it asks them.
+    pub fn wake_replaced_workers(&mut self, until: Time) {
+        let (releases, master) = (self.launcher.borrow().releases, self.random.below(self.scenario.masters));
         // The first release since may have been under way.
-        let woken = self.injection.frozen.iter().filter(|(before, _)| releases >= before + 2);
-        self.requests.borrow_mut().extend(woken.map(|(_, hello)| (master, hello.clone())));
-        self.wake(Host::Operator, self.now);
+        for (_, process) in
+            self.injection.frozen.clone().into_iter().filter(|(before, _)| releases >= before + 2)
+        {
+            self.judge.history.replaced_worker_runs();
+            self.run_impostor(process, master, until);
+        }
     }
 }

@@ -94,6 +94,9 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     let began = world.now;
     world.run_until_faults_have_ended()?;
     world.finish()?;
+    if world.scenario.fault_mix != FaultMix::Random {
+        world.await_the_figures()?;
+    }
     match world.scenario.fault_mix {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
@@ -106,7 +109,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
 
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
 fn check_the_accounts(world: &World) -> Verdict {
-    let record = world.ledger_stores[0].borrow().record.clone().ok_or("there is no record")?;
+    let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
     let mut recorded = 0;
     for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
     {
@@ -128,7 +131,7 @@ fn check_the_accounts(world: &World) -> Verdict {
 
 /// Some time, and no more from the senders than it had to give.
 fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
-    let record = world.ledger_stores[0].borrow().record.clone().ok_or("there is no record")?;
+    let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
     let slice_bytes = world.scenario.spec.sizes.bytes() / world.scenario.members as u64;
     let totals = world.judge.link.payload_by_release.windows(2);
     for (figures, totals) in record.epochs.iter().skip(1).zip(totals) {
@@ -212,6 +215,15 @@ impl World {
         Ok(())
     }
 
+    /// A release's figures are saved just after it is announced.
+    fn await_the_figures(&mut self) -> Verdict {
+        let are_saved = |world: &Self| {
+            let saved = world.ledger_stores[0].saved.as_ref();
+            saved.is_some_and(|it| it.logbook.epochs.last().is_some_and(|it| it.serial == world.releases()))
+        };
+        self.run_until(self.now + 2 * self.scenario.longest_save, are_saved).map(drop)
+    }
+
     /// The cap is chosen for one pass. But the rest of an epoch may give a sample to each of far more members than the
     /// corpus has samples, and on so slow a link their pings take half of it. Only what has crossed since the link's
     /// counts were `sent` earns time, so a job that is stuck earns none. A rest that is already released can have
@@ -221,10 +233,11 @@ impl World {
         sent: (u64, u64),
         done: impl Fn(&Self) -> bool,
     ) -> Result<bool, String> {
-        let record = self.leader.and_then(|leader| self.ledger_store(leader).borrow().record.clone());
-        let was_early = record.as_ref().and_then(|it| it.epochs.last()).is_some_and(|it| it.filling_s > 0.0);
-        let state = record.map(|it| it.state).filter(|state| {
-            state.coming().is_some_and(|it| it.checkpoint.is_some())
+        let saved =
+            self.leader.and_then(|leader| self.ledger_store(leader).saved.clone()).unwrap_or_default();
+        let was_early = saved.logbook.epochs.last().is_some_and(|it| it.filling_s > 0.0);
+        let state = saved.holder.record().map(|it| &it.payload).filter(|state| {
+            saved.logbook.course.jump.as_ref().is_some_and(|it| it.checkpoint.is_some())
                 || was_early && state.release.as_ref().is_some_and(|it| it.checkpoint.is_some())
         });
         let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else { return Ok(false) };

@@ -8,6 +8,7 @@ use reshuffle_wire::{
     control::{LinkSettings, Loss},
     multicast::MulticastSettings,
     peer::PeerSettings,
+    record::JobName,
     repair::RepairMode,
 };
 
@@ -45,6 +46,9 @@ pub const FIRST_OPERATOR_SEED: u64 = 8_000_000_000;
 /// In jobs from this seed on, workers that were replaced wake and call a master.
 pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
 
+/// From here on, ledgers and workers keep losing what they have saved, and an operator uses force.
+pub const FIRST_LEDGER_SEED: u64 = 10_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -78,6 +82,10 @@ pub struct Scenario {
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
+    pub job: Option<JobName>,
+    pub has_credentials: bool,
+    /// Of a ledger.
+    pub longest_save: Duration,
     pub senders: usize,
     pub relays: usize,
     /// The first `members` of these start the job; the rest may join.
@@ -116,8 +124,21 @@ pub struct WorkerSetup {
 
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
+        let (mut scenario, random) = (Self::draw_job(seed), &mut Random::new(seed, "masters"));
+        // A node that lists several masters must be given a name.
+        scenario.job =
+            (scenario.masters > 1 || random.one_in(2)).then(|| "job".parse().expect("that is a name"));
+        if scenario.fault_mix == FaultMix::Random {
+            scenario.longest_save = Duration::from_millis(random.pick(&[4, 4, 50, 1000]));
+            scenario.has_credentials = scenario.faults.contains(&Fault::Forgery) || !random.one_in(3);
+        }
+        scenario
+    }
+
+    fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_LEDGER_SEED.. => return Self::forgetful_holders(random),
             FIRST_REPLACEMENT_SEED.. => return Self::replacements(random),
             FIRST_OPERATOR_SEED.. => return Self::busy_operator(random),
             FIRST_FORGERY_SEED.. => return Self::forgeries(random),
@@ -214,6 +235,9 @@ impl Scenario {
             slow_owners: 0,
             masters: 1,
             shares_a_ledger: true,
+            job: None,
+            has_credentials: true,
+            longest_save: Duration::from_millis(4),
             senders: random.pick(&[1, 1, 2, 3]),
             relays: random.pick(&[1, 1, 2]),
             members,
@@ -380,6 +404,22 @@ impl Scenario {
             faults,
             fault_gap: random.millis(2000..6000),
             faults_last: (Duration::from_secs(60), 40),
+            ..Self::rival_masters(random)
+        }
+    }
+
+    /// Elsewhere ledgers and workers seldom forget at the same time.
+    fn forgetful_holders(random: &mut Random) -> Self {
+        use Fault::*;
+        let of_ledgers = [LoseRecord, LoseRecord, OlderRecord, HangSaves, FailSaves, KillMaster];
+        let of_workers = [Wipe, Wipe, OlderDisk, Kill, Blackout, FailSyncs];
+        let others =
+            [Split, Partition, OneWayPartition, Leave, Join, Force, PauseMaster, HangSaves, Blackout];
+        let kinds = [&of_ledgers[..], &of_workers, &of_workers, &others, &others];
+        Self {
+            faults: kinds.map(|kinds| random.pick(kinds)).into(),
+            masters: random.pick(&[1, 2, 2, 3]),
+            shares_a_ledger: random.one_in(3),
             ..Self::rival_masters(random)
         }
     }

@@ -27,7 +27,7 @@ impl World {
         let side = |node| match node {
             Host::Master(number) | Host::Sender(number) | Host::Relay(number) => number % 2 == 0,
             Host::Worker(number) => (number % 2 == 0) == first_side,
-            Host::Trainer(..) | Host::Operator => unreachable!("{node} is no node"),
+            Host::Trainer(..) | Host::Operator | Host::Impostor(_) => unreachable!("{node} is no node"),
         };
         self.injection.split = Split {
             until: self.now + lasts,

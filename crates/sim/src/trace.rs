@@ -68,7 +68,7 @@ impl Trace {
             return;
         }
         let text = match (at.peer, at.host) {
-            (_, Host::Master(_)) => shown::<ToMaster>(body),
+            (_, Host::Master(_)) if !at.has_dialled() => shown::<ToMaster>(body),
             (Host::Master(_), _) => shown::<FromMaster>(body),
             (_, Host::Relay(_) | Host::Sender(_)) if !matches!(at.peer, Host::Relay(_)) => {
                 shown::<ToRelay>(body)
@@ -79,7 +79,7 @@ impl Trace {
             (Host::Trainer(..), _) => shown::<Request>(body),
             _ => shown::<Response>(body),
         };
-        self.note(now, format_args!("{} > {} #{} {remark}{text:.400}", at.peer, at.host, at.connection));
+        self.note(now, format_args!("{} > {} #{} {remark}{text:.1000}", at.peer, at.host, at.connection));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The clock, and the loop that does for every process what the shell does for a real one.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     fmt,
     rc::Rc,
@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
-    control::{JobState, ToMaster},
+    control::ToMaster,
     message::{self, LENGTH_BYTES},
     peer::Listening,
 };
@@ -22,7 +22,7 @@ use crate::{
     faults::{Injection, Repair},
     judge::{Judge, Verdict},
     launcher::Launcher,
-    ledger::LedgerStore,
+    ledger::{LedgerHandle, LedgerStore, Save},
     network::{End, Host, Network, Packet},
     pool::{self, PoolHandle, Stage},
     random::Random,
@@ -41,6 +41,8 @@ pub enum Event {
     Start(Host),
     /// A worker's task acts, or ends. The delay is from the one to the other.
     Task(usize, PoolHandle, Box<Stage>, Duration),
+    /// A master's save lands, or ends.
+    Save(Host, LedgerHandle, Save),
     Election,
     OperatorLooks,
     Fault,
@@ -59,7 +61,12 @@ pub struct World {
     pub folders: Vec<Folder>,
     pub pools: Vec<PoolHandle>,
     /// One for each master, or one for all.
-    pub ledger_stores: Vec<Rc<RefCell<LedgerStore>>>,
+    pub ledger_stores: Vec<LedgerStore>,
+    /// Of the masters that run.
+    pub ledger_handles: BTreeMap<Host, LedgerHandle>,
+    /// Whether etcd's leader would leave the lease to another master.
+    pub leader_yields: Rc<Cell<bool>>,
+    pub has_given_init: bool,
     pub leader: Option<Host>,
     pub launcher: Rc<RefCell<Launcher>>,
     pub requests: Rc<RefCell<Vec<(Host, ToMaster)>>>,
@@ -109,9 +116,10 @@ impl World {
             network: Network::new(scenario.longest_delay, random.fork()),
             fabric: Fabric::new(seed),
             processes: BTreeMap::new(),
-            ledger_stores: (0..ledgers)
-                .map(|_| LedgerStore::new(scenario.shares_a_ledger, random.fork()))
-                .collect(),
+            ledger_stores: (0..ledgers).map(|_| LedgerStore::default()).collect(),
+            ledger_handles: BTreeMap::new(),
+            leader_yields: Rc::default(),
+            has_given_init: false,
             leader: None,
             launcher: Rc::new(RefCell::new(launcher)),
             requests: Rc::default(),
@@ -130,7 +138,7 @@ impl World {
             world.after(delay, Event::Start(host));
         }
         world.after(Duration::ZERO, Event::Election);
-        world.after(Duration::ZERO, Event::OperatorLooks);
+        world.after(Duration::from_millis(600), Event::OperatorLooks);
         world.after(world.scenario.fault_gap / 2, Event::Fault);
         world
     }
@@ -153,6 +161,7 @@ impl World {
             Event::Turn(host) => self.take_turn(host)?,
             Event::Start(host) => self.start(host)?,
             Event::Task(worker, pool, stage, delay) => self.advance_task(worker, pool, *stage, delay)?,
+            Event::Save(master, handle, save) => self.advance_save(master, handle, save),
             Event::Election => self.hold_election()?,
             Event::OperatorLooks => self.act_as_operator()?,
             Event::Fault => self.plan_fault()?,
@@ -185,7 +194,7 @@ impl World {
                 return self.after(until - self.now + resend_after, Event::Arrive(end));
             }
         };
-        let (is_open, stands_by) = (self.network.link(end).is_some(), self.stands_by(end.host));
+        let is_open = self.network.link(end).is_some();
         match (self.processes.get_mut(&end.host).filter(|process| process.machine.is_some()), packet) {
             (Some(process), Packet::Open) => {
                 let link = process.out.new_link();
@@ -197,7 +206,6 @@ impl World {
                 process.inbox.push_back((end, packet));
                 self.wake(end.host, self.now);
             }
-            (None, packet) if stands_by => self.answer_as_standby(end, packet),
             _ => self.transmit(end.other(), Packet::Close),
         }
     }
@@ -294,7 +302,7 @@ impl World {
         };
         call(&mut **machine, out);
         let actions = std::mem::take(&mut out.actions);
-        self.judge_saves(host)?;
+        self.begin_save(host)?;
         let mut exit = None;
         for action in actions {
             match action {
@@ -318,39 +326,23 @@ impl World {
                 Action::Exit(why) => exit = exit.or(Some(why)),
             }
         }
+        if std::mem::take(&mut self.judge.has_directed_anew) {
+            self.tell_launcher(host);
+        }
         self.judge.acted(host)?;
         exit.map_or(Ok(()), |why| self.exit(host, why))
     }
 
-    pub fn ledger_store(&self, master: Host) -> Rc<RefCell<LedgerStore>> {
-        let Host::Master(number) = master else { unreachable!("{master} has no ledger") };
-        self.ledger_stores[number % self.ledger_stores.len()].clone()
-    }
-
-    pub fn judge_saves(&mut self, host: Host) -> Verdict {
-        let Host::Master(_) = host else { return Ok(()) };
-        let saves = std::mem::take(&mut self.ledger_store(host).borrow_mut().unjudged);
-        for (before, term, state) in saves {
-            self.note(format_args!("{host} saves term {term} {:?} {:?}", state.roster, state.release));
-            self.judge.saved(host, before, term, &state)?;
-            self.tell_launcher(host, &state);
-        }
-        Ok(())
-    }
-
-    /// The launcher goes by the one ledger. Of several it goes by the leader's, and takes later releases from any.
-    pub fn tell_launcher(&self, master: Host, state: &JobState) {
+    /// The launcher goes by the leader's record, and takes later ones from any master.
+    pub fn tell_launcher(&self, master: Host) {
+        let Some((record, state)) = self.judge.last_directed(master) else { return };
         if state.roster.launch.id != self.scenario.launches.latest() {
             return;
         }
-        let mut launcher = self.launcher.borrow_mut();
-        let is_new_launch = launcher.launch.id != state.roster.launch.id;
-        let known = launcher.release.as_ref().map_or(0, |release| release.serial);
-        let is_current =
-            self.leader == Some(master) && (state.serial() == known || self.judge.history.is_lost());
-        let is_later = state.serial() > known && !self.judge.history.is_lost();
-        if self.scenario.shares_a_ledger || is_current || is_later || is_new_launch {
-            launcher.follow(state);
+        let (mut launcher, is_lost) = (self.launcher.borrow_mut(), self.judge.history.is_lost());
+        let is_current = self.leader == Some(master) && (record == launcher.record || is_lost);
+        if is_current || record > launcher.record && !is_lost {
+            launcher.follow(record, &state);
         }
     }
 

@@ -18,7 +18,7 @@ use crate::{
     clients::Folder,
     corpus::{InlineSender, MemoryCorpus},
     faults::Fault,
-    ledger::LedgerStore,
+    ledger::InstantLedger,
     network::Host,
     random::Random,
     recording::Step,
@@ -122,13 +122,15 @@ pub fn feed(host: Host, pieces: &Pieces) {
 }
 
 fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
-    let (identity, random) = (Identity { name: host.to_string(), incarnation: 1 }, Random::new(0, "fuzz"));
+    let (identity, mut random) =
+        (Identity { name: host.to_string(), incarnation: 1 }, Random::new(0, "fuzz"));
     match host {
         Host::Master(_) => {
-            let ledger = LedgerStore::elect(&LedgerStore::new(false, random));
-            Box::new(
-                Master::take_over(job.master_config(host, 1), None, ledger, now).expect("the ledger works"),
-            )
+            let (config, ledger) = (job.master_config(host, &mut random), Box::<InstantLedger>::default());
+            let mut master =
+                Master::new(config, None, ledger, now).expect("a blank ledger contradicts nothing");
+            master.offer_settings(job.spec.clone());
+            Box::new(master)
         }
         Host::Sender(_) => {
             Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), random))

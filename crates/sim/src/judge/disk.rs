@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, time::Duration};
 use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::{GoalId, WorkerReport};
-use serde::Serialize;
+use reshuffle_wire::record::JobHolder;
+use reshuffle_worker::WorkerRecord;
 
 use super::{Verdict, damage::Damage, ensure};
 
@@ -140,10 +141,11 @@ impl DiskWatch {
         self.recent_damage.note(&before, &after);
     }
 
-    /// Whether the worker's own record holds this value, durably.
-    pub fn has_saved(&self, value: &impl Serialize) -> bool {
-        let value = postcard::to_stdvec(value).expect("writing to a Vec cannot fail");
-        self.disk.snapshot().header.windows(value.len()).any(|bytes| bytes == value)
+    /// The promise and the job record that would come through a power cut.
+    pub fn saved_holder(&self) -> JobHolder {
+        let copy = MemoryDisk::new();
+        copy.restore(&Snapshot { header: self.disk.snapshot().header, ..Snapshot::default() });
+        WorkerRecord::read(&copy).ok().flatten().map(|saved| saved.holder).unwrap_or_default()
     }
 
     /// What would come through a power cut that loses every unsynced write.

@@ -22,7 +22,7 @@ impl Fence {
     }
 
     pub fn term_seen_by(&self, node: Host) -> Term {
-        self.seen.get(&node).copied().unwrap_or(0)
+        self.seen.get(&node).copied().unwrap_or_default()
     }
 
     pub fn told_master(&mut self, from: End, message: &ToMaster) {
@@ -34,7 +34,7 @@ impl Fence {
     }
 
     pub fn ordered(&self, from: End, FromMaster { term, order }: &FromMaster) -> Verdict {
-        let seen = self.declared.get(&from.connection).copied().unwrap_or(0);
+        let seen = self.declared.get(&from.connection).copied().unwrap_or_default();
         ensure!(
             !binds(order) || *term >= seen,
             "fencing: {} gave {} an order in term {term}, after term {seen}",
@@ -77,5 +77,8 @@ fn binds(order: &Order) -> bool {
             | Order::Launch(_)
             | Order::Standing(_)
             | Order::Ping { .. }
+            | Order::Ballot(_)
+            | Order::Ledger(_)
+            | Order::Vote(_)
     )
 }

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{Checkpoint, Membership, Needs, Portion, PortionId};
+use reshuffle_plan::{Checkpoint, Membership, Needs, Portion};
 use reshuffle_wire::{
     control::{
-        Directive, Goal, GoalId, JobState, LaunchId, Order, Release, RoleInfo, Term, ToMaster, WorkerReport,
+        BallotNumber, Course, Directive, EarlyStart, Goal, GoalId, Order, Release, RoleInfo, Term, ToMaster,
+        WorkerReport,
     },
-    election::Poll,
+    record::{JobRecord, RecordLabel},
 };
 
 use super::{Verdict, ensure};
@@ -18,21 +19,21 @@ use crate::network::{End, Host};
 pub struct MasterWatch {
     /// By the master's end.
     conversations: BTreeMap<End, Conversation>,
-    /// All that a master has put to the vote when every member was ready for it.
-    proposed: Vec<Release>,
-    /// All that any record has held.
-    releases: Vec<Release>,
-    /// The release that each master last saved as filling, in which term.
+    /// The last report on each connection that has closed.
+    last_words: BTreeMap<End, WorkerReport>,
+    /// The releases for which each master has seen the barrier met since it last began a save, and whether only for an
+    /// early start.
+    due: BTreeMap<Host, Vec<(Release, bool)>>,
+    /// The release that each master last directed as filling, in which term.
     filling: BTreeMap<Host, (Term, Release)>,
-    /// Each serial that a record has held, with each portion that was to follow.
-    courses: BTreeSet<(u64, Option<PortionId>)>,
 }
 
 #[derive(Default)]
 struct Conversation {
-    remembered: Option<Release>,
-    remembered_launch: LaunchId,
-    remembers_filling: bool,
+    remembered: Option<RecordLabel>,
+    remembered_course: Course,
+    /// The record that it was last directed by, and that one's serial.
+    record: Option<BallotNumber>,
     serial: u64,
     members: Option<Membership>,
     goal: Option<Goal>,
@@ -59,10 +60,9 @@ impl MasterWatch {
         let conversation = self.conversations.entry(at).or_default();
         match message {
             ToMaster::Hello { role, .. } => {
-                if let RoleInfo::Worker { remembered: Some(state), .. } = *role {
-                    conversation.remembers_filling = state.is_filling;
-                    (conversation.remembered, conversation.remembered_launch) =
-                        (state.release, state.roster.launch.id);
+                if let RoleInfo::Worker(info) = *role {
+                    (conversation.remembered, conversation.remembered_course) =
+                        (info.holder.record, info.course);
                 }
             }
             ToMaster::Worker(report) => conversation.report = report,
@@ -72,19 +72,11 @@ impl MasterWatch {
     }
 
     pub fn closed(&mut self, at: End) {
-        self.conversations.remove(&at);
+        self.last_words.extend(self.conversations.remove(&at).map(|talk| (at, talk.report)));
     }
 
     pub fn ordered(&mut self, from: End, order: &Order) -> Verdict {
         match order {
-            Order::Direct(directive) => return self.directed(from, directive),
-            Order::Poll(Poll { proposal: Some((serial, Some(release))), .. }) => {
-                let roster = self.conversations.get(&from).and_then(|talk| talk.members.clone());
-                let members = release.members.clone().or(roster).ok_or("a poll came before any roster")?;
-                let (epoch, checkpoint) = (release.epoch, release.checkpoint.clone());
-                let proposed = Release { serial: *serial, epoch, checkpoint, members };
-                return self.proposes(from.host, proposed, release.is_early);
-            }
             Order::StartGoal { goal, members, .. } => {
                 let conversation = self.conversations.entry(from).or_default();
                 (conversation.goal, conversation.members) = (Some(*goal), Some(members.clone()));
@@ -108,83 +100,58 @@ impl MasterWatch {
         Ok(())
     }
 
-    fn directed(&mut self, from: End, directive: &Directive) -> Verdict {
-        let Directive { roster, release, goal, .. } = directive;
-        let (conversation, worker) = (self.conversations.entry(from).or_default(), from.peer);
-        let is_first = conversation.members.is_none();
-        (conversation.goal, conversation.coming) = (*goal, directive.coming());
-        conversation.serial = release.as_ref().map_or(conversation.serial, |(serial, ..)| *serial);
-        ensure!(
-            directive.coming().is_none_or(|it| self.courses.contains(&(conversation.serial, Some(it.id())))),
-            "promise 4: {worker} is turned to {goal:?}, which a new master would not know of"
-        );
-        if let Some(roster) = roster {
-            conversation.members = Some(roster.members.clone());
-            conversation.remembered.take_if(|_| conversation.remembered_launch < roster.launch.id);
-        }
-        let known = conversation.remembered.as_ref().filter(|_| is_first);
-        let Some((serial, Portion { epoch, checkpoint }, members)) = release.clone() else {
-            ensure!(known.is_none(), "promise 4: {worker} is told of no release, but knows of {known:?}");
-            return Ok(());
-        };
-        let members = members.or(conversation.members.clone()).ok_or("a release came before any roster")?;
-        let release = Release { serial, epoch, checkpoint, members };
-        ensure!(self.releases.contains(&release), "promise 4: {worker} is told of unsaved {release:?}");
-        ensure!(
-            known.is_none_or(|known| known.serial <= serial),
-            "promise 4: {worker} is told of {release:?}, but knows of {known:?}"
-        );
-        Ok(())
+    /// The record that a directive goes by.
+    pub fn record_of(&self, from: End, directive: &Directive) -> Option<BallotNumber> {
+        directive
+            .record
+            .as_ref()
+            .map(|patch| patch.number())
+            .or_else(|| self.conversations.get(&from)?.record)
     }
 
-    /// Returns the release if it is a new one.
-    pub fn saved(
+    /// Returns whether the job is filling.
+    pub fn directed(
         &mut self,
-        master: Host,
-        before: Option<Release>,
-        state: &JobState,
-        history_is_lost: bool,
-    ) -> Result<Option<Release>, String> {
-        self.courses.insert((state.serial(), state.coming().map(|coming| coming.id())));
-        if before == state.release {
-            return Ok(None);
-        }
-        let mut heard = self.conversations.iter().filter(|(end, _)| end.host == master);
-        let is_restored = heard.any(|(_, talk)| talk.remembered == state.release);
-        // Only a job that has begun anew, or been launched again, has two histories, between which a master may change.
-        if is_restored && history_is_lost {
-            return Ok(None);
-        }
-        let serial = before.as_ref().map_or(0, |before| before.serial);
-        let Some(release) = state.release.clone().filter(|release| release.serial > serial) else {
-            return Err(format!("promise 4: the record went from {before:?} to {:?}", state.release));
-        };
-        if is_restored {
-            return Ok(None);
-        }
-        ensure!(release.serial == serial + 1, "promise 4: {release:?} follows {before:?}");
-        ensure!(self.proposed.contains(&release), "barrier: {release:?} was never put to the vote");
-        self.releases.push(release.clone());
-        Ok(Some(release))
+        from: End,
+        term: Term,
+        directive: &Directive,
+        record: &JobRecord,
+    ) -> Result<bool, String> {
+        let (talk, worker) = (self.conversations.entry(from).or_default(), from.peer);
+        let known = talk.remembered.as_ref().filter(|it| it.is_committed).map(|label| label.number);
+        let known = known.max(talk.record.replace(record.number));
+        ensure!(
+            known <= talk.record,
+            "promise 4: {worker} is told of {:?}, but knows of {known:?}",
+            record.number
+        );
+        (talk.goal, talk.coming) = (directive.goal, directive.coming());
+        (talk.serial, talk.members) = (record.payload.serial(), Some(record.payload.roster.members.clone()));
+        let is_filling = directive.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
+        self.check_filling(from.host, term, record, is_filling).map(|()| is_filling)
     }
 
     pub fn started(&mut self, master: Host) {
         self.filling.remove(&master);
+        self.due.remove(&master);
     }
 
     /// After an early release the barrier's other half is met later: the period runs until every member has
     /// acknowledged its slice, unless the members change or all ask for something else.
-    pub fn saved_filling(&mut self, master: Host, term: Term, state: &JobState) -> Verdict {
+    fn check_filling(&mut self, master: Host, term: Term, record: &JobRecord, is_filling: bool) -> Verdict {
         let was_filling = self.filling.remove(&master);
-        let Some(release) = &state.release else { return Ok(()) };
-        if state.is_filling {
+        let Some(release) = &record.payload.release else { return Ok(()) };
+        if is_filling {
             self.filling.insert(master, (term, release.clone()));
-        } else if was_filling == Some((term, release.clone())) && release.members == state.roster.members {
+        } else if was_filling == Some((term, release.clone()))
+            && release.members == record.payload.roster.members
+        {
             let all = |test: &dyn Fn(&Conversation) -> bool| {
                 release.members.names().iter().all(|name| self.with(master, name).any(test))
             };
             let has_ended_elsewhere = self.conversations.iter().any(|(end, talk)| {
-                end.host == master && talk.remembered == state.release && !talk.remembers_filling
+                let course = &talk.remembered_course;
+                end.host == master && course.serial == release.serial && !course.is_filling
             });
             ensure!(
                 has_ended_elsewhere
@@ -196,33 +163,65 @@ impl MasterWatch {
         Ok(())
     }
 
-    /// The barrier is met when a release is first proposed. From then on any master may complete it.
-    fn proposes(&mut self, master: Host, release: Release, is_early: bool) -> Verdict {
-        if self.proposed.contains(&release) {
-            return Ok(());
-        }
-        let serial = release.serial - 1;
-        for name in release.members.names() {
-            let knows_better =
-                |talk: &Conversation| talk.remembered.as_ref().is_some_and(|it| it.serial > serial);
-            ensure!(!self.with(master, name).any(knows_better), "promise 4: {name} knows past {release:?}");
-            let asks = |talk: &&Conversation| {
-                (talk.report.asking, talk.report.release_serial) == (Some(release.epoch), serial)
-                    && talk.report.resuming == release.checkpoint.as_ref().map(Checkpoint::id)
+    /// Notes the release for which the barrier is met at this moment, if any. The master may propose it now, and the
+    /// proposal shows only when its next save begins.
+    pub fn look_at_barrier(&mut self, master: Host) {
+        let mut talks = self.conversations.iter().filter(|(end, _)| end.host == master);
+        let wanted = talks.find_map(|(_, talk)| {
+            let (Portion { epoch, checkpoint }, members) = (talk.coming.clone()?, talk.members.clone()?);
+            Some(Release { serial: talk.serial + 1, epoch, checkpoint, members })
+                .filter(|it| asks_for(&talk.report, it))
+        });
+        let Some(release) = wanted else { return };
+        for is_early in [false, true] {
+            let is_ready = |talk: &Conversation| {
+                asks_for(&talk.report, &release)
+                    && if is_early { talk.report.asks_early } else { talk.has_acknowledged(&release) }
             };
-            let holds = |talk: &Conversation| talk.has_acknowledged(&release);
-            let mut asking = self.with(master, name).filter(asks).peekable();
-            ensure!(asking.peek().is_some(), "barrier: {name} has not asked for {release:?}");
-            if is_early {
-                ensure!(
-                    asking.any(|talk| talk.report.asks_early),
-                    "barrier: {name} did not ask to start early"
-                );
-            } else {
-                ensure!(asking.any(holds), "barrier: {name} has not acknowledged its slice of {release:?}");
+            if release.members.names().iter().all(|name| self.with(master, name).any(is_ready)) {
+                self.due.entry(master).or_default().push((release.clone(), is_early));
             }
         }
-        self.proposed.push(release);
+    }
+
+    pub fn save_has_begun(&mut self, master: Host) {
+        self.due.remove(&master);
+    }
+
+    /// The barrier is met when a release is first proposed. From then on any master may complete it.
+    pub fn proposes(&self, master: Host, before: Option<&Release>, proposal: &JobRecord) -> Verdict {
+        let serial = before.map_or(0, |before| before.serial) + 1;
+        let Some(release) = proposal.payload.release.clone().filter(|release| release.serial == serial)
+        else {
+            return Err(format!(
+                "promise 4: the record goes from {before:?} to {:?}",
+                proposal.payload.release
+            ));
+        };
+        let release = (release, proposal.payload.is_early);
+        ensure!(
+            self.due.get(&master).is_some_and(|due| due.contains(&release)),
+            "barrier: not every member has asked for {release:?}, and acknowledged its slice or asked to start early"
+        );
+        ensure!(
+            release.0.members == proposal.payload.roster.members,
+            "promise 1: {release:?} is not for the members"
+        );
+        Ok(())
+    }
+
+    /// A master commits a release of its own only if every member has saved it, and none has taken its request back.
+    pub fn commits(&self, master: Host, release: &Release, savers: &BTreeSet<End>) -> Verdict {
+        for name in release.members.names() {
+            let Some(end) = savers.iter().rfind(|end| end.peer.to_string() == *name) else {
+                return Err(format!("barrier: {master} makes {release:?} without the vote of {name}"));
+            };
+            let reports = self.with(master, name).map(|talk| &talk.report);
+            ensure!(
+                reports.chain(self.last_words.get(end)).any(|report| asks_for(report, release)),
+                "barrier: {name} has taken its request for {release:?} back"
+            );
+        }
         Ok(())
     }
 
@@ -230,4 +229,9 @@ impl MasterWatch {
         let is_theirs = move |end: &End| end.host == master && end.peer.to_string() == worker;
         self.conversations.iter().filter(move |(end, _)| is_theirs(end)).map(|(_, talk)| talk)
     }
+}
+
+fn asks_for(report: &WorkerReport, release: &Release) -> bool {
+    (report.asking, report.release_serial) == (Some(release.epoch), release.serial - 1)
+        && report.resuming == release.checkpoint.as_ref().map(Checkpoint::id)
 }

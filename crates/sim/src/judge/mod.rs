@@ -1,8 +1,11 @@
 //! Holds every message, save and disk against the promises, at the moment that it happens. The judge
 //! sees only what crosses a node's boundary, never its memory.
 
+mod ballot;
+mod control;
 mod damage;
 mod disk;
+mod eviction;
 mod fence;
 mod history;
 mod launch;
@@ -10,25 +13,26 @@ mod link;
 mod master;
 mod peers;
 mod quorum;
+mod records;
 mod rest;
 mod slices;
 mod validation;
+mod votes;
 mod waits;
 mod worker;
 
 use std::collections::BTreeMap;
 
 use reshuffle_node::Time;
-use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{FromMaster, JobState, LaunchId, Release, Term, ToMaster},
+    control::{BallotNumber, FromMaster, LaunchId, Order, Release, Term},
     message,
 };
 
 pub use self::link::LinkWatch;
 use self::{
-    fence::Fence, history::History, launch::LaunchWatch, master::MasterWatch, peers::PeerWatch,
-    quorum::QuorumWatch, slices::Slices, waits::WaitWatch, worker::WorkerWatch,
+    ballot::BallotWatch, fence::Fence, history::History, launch::LaunchWatch, master::MasterWatch,
+    peers::PeerWatch, records::Records, slices::Slices, waits::WaitWatch, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -53,7 +57,14 @@ pub struct Judge {
     slices: Slices,
     fence: Fence,
     masters: MasterWatch,
-    quorums: BTreeMap<Host, QuorumWatch>,
+    ballots: BTreeMap<Host, BallotWatch>,
+    records: Records,
+    /// The record that each master last directed a worker by, and whether the job was filling.
+    directed: BTreeMap<Host, (BallotNumber, bool)>,
+    /// That has changed, and the launcher is yet to hear of it.
+    pub has_directed_anew: bool,
+    /// Every release that a worker has been sent.
+    announced: Vec<Release>,
     launches: BTreeMap<Host, LaunchWatch>,
     /// The launch that each process was started for.
     launch_of: BTreeMap<Host, LaunchId>,
@@ -72,10 +83,14 @@ impl Judge {
             slices: Slices::new(scenario),
             fence: Fence::default(),
             masters: MasterWatch::default(),
-            quorums: BTreeMap::new(),
+            ballots: BTreeMap::new(),
+            records: Records::default(),
+            directed: BTreeMap::new(),
+            has_directed_anew: false,
+            announced: Vec::new(),
             launches: BTreeMap::new(),
             launch_of: BTreeMap::new(),
-            history: History::new(scenario.first_members(), scenario.launches.latest()),
+            history: History::new(scenario.launches.latest()),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
             peers: PeerWatch::new(scenario),
@@ -91,18 +106,14 @@ impl Judge {
         let launch = scenario.launches.id_of(host);
         self.launch_of.extend(launch.map(|id| (host, id)));
         match host {
-            Host::Master(_) => {
-                self.quorums.insert(host, QuorumWatch::new(scenario, host));
-                self.launches
-                    .extend(launch.map(|id| (host, LaunchWatch::new(id, scenario.members_for(host)))));
-            }
+            Host::Master(_) => self.launches.extend(launch.map(|id| (host, LaunchWatch::new(id)))),
             Host::Worker(worker) => self.workers[worker].restart(scenario),
             _ => {}
         }
     }
 
-    pub fn launched(&mut self, members: Membership) {
-        self.history.begin_next_launch(members);
+    pub fn launched(&mut self, launch: LaunchId) {
+        self.history = History::new(launch);
     }
 
     /// What an earlier launch goes on to do is no part of the history, and must only keep out of it.
@@ -111,29 +122,22 @@ impl Judge {
     }
 
     pub fn takes_a_turn(&mut self, host: Host, now: Time) {
-        self.quorums.entry(host).and_modify(|watch| watch.takes_a_turn(now));
+        self.ballots.entry(host).and_modify(|watch| watch.takes_a_turn(now, &self.records));
     }
 
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
         self.link.sent(now, from, body)?;
         match (from.host, from.peer) {
-            (Host::Master(_), _) => {
-                let order: FromMaster = read(body);
-                self.quorums.get_mut(&from.host).map_or(Ok(()), |watch| watch.ordered(from, &order.order))?;
-                self.fence.ordered(from, &order)?;
-                self.launches.get(&from.host).map_or(Ok(()), |watch| watch.ordered(from, &order.order))?;
-                self.masters.ordered(from, &order.order)
-            }
+            (Host::Master(_), _) if from.has_dialled() => self.master_asks_another(from, &read(body)),
+            (Host::Master(_), _) => self.master_orders(from, &read(body)),
+            (Host::Impostor(_) | Host::Operator, _) => Ok(()),
             (host, Host::Master(_)) => {
                 let message = read(body);
-                // Its only hellos are forgeries, and no node's word on the terms that it has seen.
-                if host != Host::Operator {
-                    self.fence.told_master(from, &message);
-                }
+                self.fence.told_master(from, &message);
+                let Host::Worker(worker) = host else { return Ok(()) };
                 if !self.is_stale(host) {
                     self.history.told_master(host, &message);
                 }
-                let Host::Worker(worker) = host else { return Ok(()) };
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
             (Host::Worker(worker), Host::Trainer(..)) => {
@@ -156,20 +160,19 @@ impl Judge {
 
     pub fn received(&mut self, at: End, body: &[u8]) -> Verdict {
         match (at.host, at.peer) {
-            (Host::Master(_), Host::Worker(_) | Host::Operator) => {
-                let message: ToMaster = read(body);
-                if !self.launches.get_mut(&at.host).is_some_and(|watch| watch.heard(at, &message)) {
-                    self.quorums.entry(at.host).and_modify(|watch| watch.heard(at, &message));
-                }
-                self.masters.heard(at, message);
+            (Host::Master(_), Host::Sender(_) | Host::Relay(_)) | (Host::Impostor(_), _) => {}
+            (Host::Master(_), _) if at.has_dialled() => {
+                self.master_hears_another(at, &read::<FromMaster>(body).order)
             }
+            (Host::Master(_), _) => self.master_hears(at, read(body)),
             (host, Host::Master(_)) => {
-                let order: FromMaster = read(body);
-                if let (true, Host::Worker(worker)) = (self.fence.admits(at, &order), host) {
-                    if !self.is_stale(host) {
-                        self.history.obeys(host, &order.order);
-                    }
-                    self.workers[worker].obeys(order, &mut self.slices)?;
+                let message: FromMaster = read(body);
+                if let (true, Host::Worker(worker), Order::Direct(directive)) =
+                    (self.fence.admits(at, &message), host, &message.order)
+                {
+                    let entry = directive.record.as_ref().and_then(|patch| self.records.get(patch.number()));
+                    let record = entry.map(|entry| &entry.record);
+                    self.workers[worker].obeys(message.term, directive, record, &mut self.slices)?;
                 }
             }
             (Host::Worker(worker), Host::Trainer(..)) => {
@@ -187,8 +190,7 @@ impl Judge {
 
     pub fn closed(&mut self, at: End) {
         self.fence.closed(at);
-        self.launches.entry(at.host).and_modify(|watch| watch.closed(at));
-        self.quorums.entry(at.host).and_modify(|watch| watch.closed(at));
+        self.ballots.entry(at.host).and_modify(|watch| watch.closed(at));
         self.peers.closed(at);
         self.waits.closed(at);
         match (at.host, at.peer) {
@@ -203,27 +205,6 @@ impl Judge {
     pub fn acted(&mut self, host: Host) -> Verdict {
         self.fence.acted()?;
         if let Host::Worker(worker) = host { self.workers[worker].check_folder() } else { Ok(()) }
-    }
-
-    /// `before` is the release that the master's ledger held.
-    pub fn saved(&mut self, master: Host, before: Option<Release>, term: Term, state: &JobState) -> Verdict {
-        let (is_stale, watch) = (self.is_stale(master), self.launches.get_mut(&master));
-        let may_change_history =
-            self.history.is_lost() || is_stale || watch.as_ref().is_some_and(|watch| !watch.is_in_effect());
-        let is_launch = watch.map_or(Ok(false), |watch| watch.saved(master, state))?;
-        if is_launch && !is_stale {
-            self.history.launch_took_effect(state);
-        }
-        self.quorums.get_mut(&master).expect("it has started").saved(master, term, state, is_launch)?;
-        self.masters.saved_filling(master, term, state)?;
-        if let Some(release) = self.masters.saved(master, before, state, may_change_history)? {
-            self.quorums[&master].released(master, &release, state)?;
-            if !is_stale {
-                self.history.released(&release)?;
-            }
-            self.link.released(release, self.peers.released());
-        }
-        if state.is_filling { Ok(()) } else { self.link.close_period(&mut self.slices) }
     }
 
     pub fn term_seen_by(&self, node: Host) -> Term {

@@ -14,12 +14,12 @@ use std::{
 use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
 use reshuffle_wire::{
-    control::{
-        Directive, EarlyStart, FromMaster, Goal, Launch, Order, Release, Roster, Term, ToMaster, WorkerReport,
-    },
+    ballot::FromHolder,
+    control::{BallotNumber, Directive, EarlyStart, Goal, Launch, Release, Term, ToMaster, WorkerReport},
     local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
     peer::ToPeer,
+    record::JobRecord,
     relay::{FromRelay, ToRelay},
 };
 
@@ -61,10 +61,10 @@ struct Knowledge {
     /// Of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
     roster: Option<Membership>,
-    /// Those that it has been told since the last that it has reported as saved.
-    unsaved_rosters: Vec<Roster>,
     launch: Launch,
     release: Option<Release>,
+    /// Each release that it has been told of, with the first record that had it.
+    told: Vec<(Release, BallotNumber)>,
     goal: Option<Goal>,
     coming_portion: Option<Portion>,
     /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
@@ -118,7 +118,7 @@ impl WorkerWatch {
             leases,
             last_given: None,
             discarded,
-            durable_term: 0,
+            durable_term: Term(0),
             process,
         }
     }
@@ -129,17 +129,25 @@ impl WorkerWatch {
     }
 
     pub fn disk_swapped(&mut self) {
-        self.durable_term = 0;
+        self.durable_term = Term(0);
     }
 
     pub fn lost_master(&mut self) {
         self.process.acknowledged = false;
     }
 
-    pub fn obeys(&mut self, FromMaster { term, order }: FromMaster, slices: &mut Slices) -> Verdict {
-        let Order::Direct(directive) = order else { return Ok(()) };
-        let coming = directive.coming();
-        let (Directive { roster, release, goal, .. }, known) = (*directive, &mut self.process);
+    /// `record` is the one that the directive carries, if any.
+    pub fn obeys(
+        &mut self,
+        term: Term,
+        directive: &Directive,
+        record: Option<&JobRecord>,
+        slices: &mut Slices,
+    ) -> Verdict {
+        let (coming, goal, known) = (directive.coming(), directive.goal, &mut self.process);
+        let (roster, release) =
+            (record.map(|it| &it.payload.roster), record.and_then(|it| it.payload.release.clone()));
+        known.told.extend(release.clone().zip(record.map(|it| it.number)));
         if known.term.0 != term {
             known.term = (term, None);
         }
@@ -148,15 +156,13 @@ impl WorkerWatch {
             known.held_over.take_if(|(held, _)| known.roster.is_some() || launch.overrules(held));
             (known.launch, known.release, known.handed_over) = (launch, None, None);
         }
-        known.unsaved_rosters.extend(roster.clone());
-        known.roster = roster.map(|roster| roster.members).or(known.roster.take());
+        known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
-        if let Some((serial, portion, members)) = release {
-            let members = members.unwrap_or_else(|| roster.clone());
-            let earlier = mem::replace(&mut known.readable, slices.of(&portion, &members, &self.name)?);
+        if let Some(release) = release {
+            let slice = slices.of(&release.portion(), &release.members, &self.name)?;
+            let earlier = mem::replace(&mut known.readable, slice);
             known.readable_bytes = slices.corpus.bytes_of(&*known.readable);
-            let release = Release { serial, epoch: portion.epoch, checkpoint: portion.checkpoint, members };
             let last = known.release.replace(release.clone());
             is_new_release = last.as_ref() != Some(&release);
             if is_new_release {
@@ -252,8 +258,22 @@ impl WorkerWatch {
             }
             ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
+            ToMaster::Vote(vote) if !self.disk.has_failed => self.voted(vote),
             _ => Ok(()),
         }
+    }
+
+    /// A worker with no record has no store to keep a promise in. If it restarts, it has another folder.
+    fn voted(&self, vote: &FromHolder) -> Verdict {
+        let is_saved = match *vote {
+            FromHolder::Record(_) | FromHolder::Promised { record: None, .. } => true,
+            FromHolder::Promised { ballot, .. } => self.disk.saved_holder().promised() >= ballot,
+            FromHolder::Saved(ballot) => {
+                self.disk.saved_holder().record().is_some_and(|it| it.number >= ballot)
+            }
+        };
+        ensure!(is_saved, "ballot: {} answers {vote:?} before it has saved that", self.name);
+        Ok(())
     }
 
     fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
@@ -287,11 +307,6 @@ impl WorkerWatch {
                 may_start_early || !report.asks_early,
                 "barrier: not all ranks of {name} would start early"
             );
-        }
-        if let Some(at) = known.unsaved_rosters.iter().position(|it| it.digest() == report.saved_roster) {
-            let is_saved = known.unsaved_rosters[at..].iter().any(|roster| self.disk.has_saved(roster));
-            ensure!(is_saved, "members: {} reports a roster that it has not saved", self.name);
-            known.unsaved_rosters.drain(..=at);
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
@@ -519,8 +534,11 @@ impl WorkerWatch {
         ensure!(
             wish_of(request).is_none()
                 || self.disk.has_failed
-                || self.disk.has_saved(release)
-                || self.disk.has_saved(&known.release),
+                || self
+                    .disk
+                    .saved_holder()
+                    .record()
+                    .is_some_and(|it| it.number >= known.first_told_in(release)),
             "promise 4: {name} hands over {release:?}, which a crash would make it forget"
         );
         ensure!(
@@ -642,6 +660,12 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 }
 
 impl Knowledge {
+    /// For a release that only trainers have told it of, the first record that it was told at all.
+    fn first_told_in(&self, release: &Release) -> BallotNumber {
+        let told = self.told.iter().find(|(told, _)| told == release).or(self.told.first());
+        told.map(|&(_, record)| record).unwrap_or_default()
+    }
+
     /// Whether the last release is what the wish is for.
     fn meets(&self, wish: &Wish, worker: &str) -> bool {
         self.release.as_ref().is_some_and(|it| it.members.contains(worker) && self.is_met_by(wish, it))

@@ -1,0 +1,194 @@
+//! Every member that a master removes of its own accord was silent for long enough while it heard a majority, and
+//! leaves a majority whose disks hold the corpus.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use reshuffle_node::Time;
+use reshuffle_wire::{
+    control::{RoleInfo, ToMaster},
+    record::JobRecord,
+};
+
+use super::{Verdict, ensure};
+use crate::{
+    network::{End, Host},
+    scenario::Scenario,
+};
+
+/// A worker is heard for this long after each message. A master that stands still for longer was paused.
+const HEARD_FOR: Duration = Duration::from_secs(1);
+/// The master and the judge look at the clock at different moments.
+const TOLERANCE: Duration = Duration::from_millis(250);
+
+/// Which workers one master process has heard.
+pub struct SilenceWatch {
+    evict_after: Duration,
+    workers: BTreeMap<String, Heard>,
+    /// The open connections on which a worker has said hello, with its name.
+    greeted: BTreeMap<End, String>,
+    last_turn: Option<Time>,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// How long ago, by the time that the master was awake.
+    ago: Option<Duration>,
+    /// The part of that in which a majority was heard.
+    silence: Duration,
+    /// The two above as they were before the last hello.
+    before_hello: (Option<Duration>, Duration),
+    /// The longest silence since the master last began a save.
+    longest_silence: Duration,
+    disk_bytes: Option<u64>,
+}
+
+impl SilenceWatch {
+    pub fn new(scenario: &Scenario) -> Self {
+        let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
+        let (greeted, last_turn) = Default::default();
+        Self { evict_after: scenario.evict_after, workers: workers.collect(), greeted, last_turn }
+    }
+
+    pub fn takes_a_turn(&mut self, now: Time, latest: Option<&JobRecord>) {
+        let elapsed = now - self.last_turn.replace(now).unwrap_or(now);
+        if elapsed > HEARD_FOR {
+            return;
+        }
+        let has_majority = latest.is_some_and(|record| self.has_heard_majority(record, HEARD_FOR));
+        for heard in self.workers.values_mut() {
+            heard.ago = heard.ago.map(|ago| ago + elapsed);
+            if has_majority {
+                heard.silence += elapsed;
+            }
+            heard.longest_silence = heard.longest_silence.max(heard.silence);
+        }
+    }
+
+    pub fn save_has_begun(&mut self) {
+        self.workers.values_mut().for_each(|heard| heard.longest_silence = heard.silence);
+    }
+
+    fn has_heard_majority(&self, record: &JobRecord, within: Duration) -> bool {
+        is_majority(record, |name| self.workers[name].ago.is_some_and(|ago| ago < within))
+    }
+
+    pub fn hears_majority(&self, record: &JobRecord) -> bool {
+        self.has_heard_majority(record, HEARD_FOR + TOLERANCE)
+    }
+
+    pub fn heard(&mut self, at: End, message: &ToMaster) {
+        if let ToMaster::Hello { name, role, .. } = message
+            && let (RoleInfo::Worker(info), Some(heard)) = (&**role, self.workers.get_mut(name))
+        {
+            // What a dead process has sent can arrive after its successor's words, and says nothing of the disk any more.
+            if !self.greeted.range(at..).any(|(_, other)| other == name) {
+                heard.disk_bytes = info.disk.fixed_bytes();
+            }
+            self.greeted.insert(at, name.clone());
+            heard.before_hello = (heard.ago, heard.silence);
+        }
+        if let Some(heard) = self.on(at) {
+            (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
+        }
+    }
+
+    /// A process whose folder is of another run is not the member, whatever its name.
+    pub fn disregard_hello(&mut self, at: End) {
+        if let Some(heard) = self.on(at) {
+            (heard.ago, heard.silence) = heard.before_hello;
+        }
+    }
+
+    fn on(&mut self, end: End) -> Option<&mut Heard> {
+        self.workers.get_mut(self.greeted.get(&end)?)
+    }
+
+    pub fn closed(&mut self, at: End) {
+        self.greeted.remove(&at);
+    }
+
+    pub fn overdue(&self) -> BTreeSet<String> {
+        let overdue =
+            self.workers.iter().filter(|(_, it)| it.longest_silence + TOLERANCE >= self.evict_after);
+        overdue.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn evicts(
+        &self,
+        master: Host,
+        evicted: &[&String],
+        base: &JobRecord,
+        proposal: &JobRecord,
+    ) -> Verdict {
+        let (members, overdue) = (&proposal.payload.roster.members, self.overdue());
+        for &name in evicted {
+            ensure!(
+                overdue.contains(name),
+                "eviction: {master} evicts {name}, silent for {:?} while it heard a majority",
+                self.workers[name].longest_silence
+            );
+        }
+        ensure!(
+            is_majority(base, |name| members.contains(name)),
+            "eviction: {master} evicts {evicted:?}, and leaves a minority of {:?}",
+            base.voters.keys()
+        );
+        let mean_slice = proposal.payload.spec.sizes.bytes() / u64::from(members.count());
+        for name in members.names() {
+            ensure!(
+                self.workers[name].disk_bytes.is_none_or(|disk| disk >= mean_slice),
+                "eviction: {master} evicts {evicted:?}, and the disk of {name} cannot hold a slice"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn is_majority(record: &JobRecord, counts: impl Fn(&String) -> bool) -> bool {
+    record.voters.keys().filter(|name| counts(name)).count() * 2 > record.voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::DiskLimit;
+    use reshuffle_wire::control::{Term, WorkerInfo};
+
+    use super::*;
+    use crate::{network::Network, random::Random};
+
+    /// With the master's ends of two connections from `w0`, in the order in which they were dialled.
+    fn dialled_twice() -> (SilenceWatch, [End; 2]) {
+        let mut network = Network::new(Duration::ZERO, Random::new(0, "network"));
+        let ends = [(); 2].map(|()| network.connect(Host::Worker(0), Host::Master(0)).other());
+        (SilenceWatch::new(&Scenario::draw(0)), ends)
+    }
+
+    fn say_hello(watch: &mut SilenceWatch, at: End, disk_bytes: u64) {
+        let role = RoleInfo::Worker(WorkerInfo { disk: DiskLimit::Bytes(disk_bytes), ..Default::default() });
+        let (name, role) = ("w0".into(), role.into());
+        watch.heard(at, &ToMaster::Hello { job: None, term_seen: Term(0), name, incarnation: 0, role });
+    }
+
+    #[test]
+    fn a_disk_is_as_the_later_process_says_whichever_is_heard_last() {
+        for order in [[0, 1], [1, 0]] {
+            let (mut watch, ends) = dialled_twice();
+            for process in order {
+                say_hello(&mut watch, ends[process], 10 + process as u64);
+            }
+            assert_eq!(watch.workers["w0"].disk_bytes, Some(11));
+        }
+    }
+
+    #[test]
+    fn the_only_process_that_a_master_has_is_believed() {
+        let (mut watch, [earlier, later]) = dialled_twice();
+        say_hello(&mut watch, later, 11);
+        watch.closed(later);
+        say_hello(&mut watch, earlier, 10);
+        assert_eq!(watch.workers["w0"].disk_bytes, Some(10));
+    }
+}

@@ -1,0 +1,42 @@
+//! Every record that a master has proposed, and which descends from which.
+
+use std::{collections::BTreeMap, iter::successors};
+
+use reshuffle_wire::{control::BallotNumber, record::JobRecord};
+
+use super::quorum::Basis;
+
+pub struct Entry {
+    pub record: JobRecord,
+    /// Absent if it founded a run.
+    pub base: Option<BallotNumber>,
+    pub basis: Basis,
+    pub is_committed: bool,
+}
+
+#[derive(Default)]
+pub struct Records(BTreeMap<BallotNumber, Entry>);
+
+impl Records {
+    pub fn get(&self, number: BallotNumber) -> Option<&Entry> {
+        self.0.get(&number)
+    }
+
+    pub fn add(&mut self, record: JobRecord, base: Option<BallotNumber>, basis: Basis) {
+        self.0.insert(record.number, Entry { is_committed: record.is_committed, record, base, basis });
+    }
+
+    pub fn commit(&mut self, number: BallotNumber, basis: Basis) {
+        self.0.entry(number).and_modify(|entry| (entry.is_committed, entry.basis) = (true, basis));
+    }
+
+    /// The record and then its ancestors, the latest first.
+    pub fn line(&self, number: BallotNumber) -> impl Iterator<Item = &Entry> {
+        successors(self.get(number), |entry| self.get(entry.base?))
+    }
+
+    /// The records in the line of one that the line of the other lacks.
+    pub fn only_in(&self, one: BallotNumber, other: BallotNumber) -> impl Iterator<Item = &Entry> {
+        self.line(one).take_while(move |it| self.line(other).all(|its| its.record.number != it.record.number))
+    }
+}

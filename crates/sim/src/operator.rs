@@ -1,0 +1,116 @@
+//! What an operator does for the job. It acts only where the documents say that somebody must, so a job that needs it
+//! for any other reason is found to be stuck.
+
+use std::time::Duration;
+
+use reshuffle_node::{Follower, Vitals};
+use reshuffle_store::Snapshot;
+use reshuffle_wire::{control::ToMaster, status::{Presence, Status}};
+use reshuffle_worker::WorkerRecord;
+
+use crate::{
+    judge::Verdict,
+    network::Host,
+    processes::RESTART_AFTER,
+    world::{Event, World},
+};
+
+const LOOKS_EVERY: Duration = Duration::from_secs(2);
+
+impl World {
+    pub fn act_as_operator(&mut self) -> Verdict {
+        self.after(LOOKS_EVERY, Event::OperatorLooks);
+        self.give_init();
+        self.vouch_for_a_record();
+        (0..self.folders.len()).try_for_each(|worker| self.look_after(worker))
+    }
+
+    pub fn request(&mut self, master: Host, request: ToMaster) {
+        self.requests.borrow_mut().push((master, request));
+        self.wake(Host::Operator, self.now);
+    }
+
+    fn vitals(&self, host: Host) -> Option<Vitals> {
+        self.processes.get(&host)?.machine.as_ref()?.vitals(self.now)
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = (Host, Box<Status>)> {
+        (0..self.scenario.masters).map(Host::Master).filter_map(|master| match self.vitals(master)? {
+            Vitals::Leader(status) => Some((master, status)),
+            _ => None,
+        })
+    }
+
+    /// Has a master go on with the members that it hears, whatever has become of the others.
+    pub fn force(&mut self, master: Host) {
+        let Some(Vitals::Leader(status)) = self.vitals(master) else { return };
+        let is_heard = |name: &&String| status.workers.iter().any(|it| it.name == **name && it.presence == Presence::Live);
+        let remove = status.members.names().iter().filter(|name| !is_heard(name)).cloned().collect();
+        self.request(master, ToMaster::ChangeMembers { add: Vec::new(), remove, force: true });
+    }
+
+    /// Gives `init` to one master, until a ledger has saved that. It does so again only once the faults are over, if
+    /// nothing is left of the job.
+    fn give_init(&mut self) {
+        let mut saved = self.ledger_stores.iter().filter_map(|store| store.saved.as_ref());
+        let is_known = saved
+            .any(|it| it.logbook.has_init || it.holder.record().is_some_and(|it| it.payload.name.is_some()));
+        self.has_given_init |= is_known;
+        let is_needed = self.scenario.job.is_some() && self.scenario.launches.members.is_empty();
+        if !is_needed || is_known || self.has_given_init && !self.injection.is_over {
+            return;
+        }
+        let mut held = self.folders.iter().filter_map(|folder| WorkerRecord::read(&folder.disk).ok()?);
+        if held.any(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some())) {
+            return;
+        }
+        let chosen = Host::Master(self.scenario.spec.seed as usize % self.scenario.masters);
+        self.request(self.leader.filter(|_| self.scenario.shares_a_ledger).unwrap_or(chosen), ToMaster::Init);
+    }
+
+    /// If workers have lost their folders while a ledger is blank, a master may have to ask whether to go on.
+    fn vouch_for_a_record(&mut self) {
+        if !self.injection.is_over || self.now < self.injection.repaired_at {
+            return;
+        }
+        let may_ask = |status: &Status| {
+            let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
+            runs.any(|run| run != status.run) && self.judge.history.has_lost_a_folder()
+        };
+        let asks = |status: &Status| {
+            let advice = status.next.as_ref().and_then(|next| next.blocked.as_ref());
+            advice.is_some_and(|line| line.contains("keep --force") && !line.contains("the master at"))
+        };
+        let asking = self.statuses().find(|(_, status)| asks(status) && may_ask(status));
+        if let Some((master, _)) = asking {
+            self.request(
+                master,
+                ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true },
+            );
+        }
+    }
+
+    /// Restarts a worker with more disk, if it says that it needs that and really does.
+    /// If the job has had to begin anew, one that remembers the run before is wiped.
+    fn look_after(&mut self, worker: usize) -> Verdict {
+        let host = Host::Worker(worker);
+        let Some(Vitals::Follower(Follower { problem, worker: report, .. })) = self.vitals(host) else {
+            return Ok(());
+        };
+        // The released slice is a reason only until trainers have asked for the next.
+        if let Some(report) = report.filter(|report| report.is_blocked)
+            && (self.judge.slice_exceeds_disk(worker)
+                || report.asking.is_none() && self.judge.released_slice_exceeds_disk(worker))
+        {
+            self.note(format_args!("{host} is given more disk"));
+            self.scenario.workers[worker].disk_bytes = None;
+            self.stop(host, RESTART_AFTER, true);
+        }
+        let is_of_another_run = problem.is_some_and(|line| line.contains("another run"));
+        if is_of_another_run && self.injection.is_over && self.judge.history.is_lost() {
+            self.note(format_args!("{host} is given an empty folder"));
+            self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
+        }
+        Ok(())
+    }
+}
