@@ -17,11 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ballot::{FromHolder, LedgerReport, Standing, ToHolder},
     frame::Incarnation,
-    message::{DecodeError, Message, read_named, write_named},
+    message::{DecodeError, Message, read_control, write_control},
     patch::Patch,
     record::{HolderSummary, JobName, RecordLabel},
     status::{CorpusPaths, LaunchReport, Status},
-    version,
 };
 pub use crate::{
     job_state::{Course, JobState, JoiningId, Launch, Release, Roster},
@@ -118,6 +117,9 @@ pub enum ToMaster {
     Vote(FromHolder),
     /// From a node that looks for a better master. Answered by `Standing`.
     AskStanding,
+    /// From a sender that cannot make the job's manifest, and why not. Answered by `OtherCorpus`, or by `Alive` if the
+    /// master knows of no job.
+    AskCorpus { job: Option<JobName>, name: String, problem: String },
     /// From another master, again and again, with its job's name and the latest record that it knows.
     /// Answered by `Ledger`.
     AskLedger { job: Option<JobName>, record: Option<Box<RecordLabel>> },
@@ -407,22 +409,20 @@ impl Directive {
 
 impl Message for ToMaster {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(version::NODES.header());
-        write_named(self, out);
+        write_control(self, out);
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_named(version::NODES.strip_header(body)?)
+        read_control(body)
     }
 }
 
 impl Message for FromMaster {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(version::NODES.header());
-        write_named(self, out);
+        write_control(self, out);
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_named(version::NODES.strip_header(body)?)
+        read_control(body)
     }
 }

@@ -1,0 +1,51 @@
+//! Senders that have no manifest of the job's samples, and so cannot join. Each calls every second to say why.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_wire::control::Order;
+
+use super::{Director, clipped};
+
+/// A sender makes no call while it lists its corpus.
+const REMEMBER_FOR: Duration = ms(10_000);
+const MOST_REMEMBERED: usize = 256;
+
+/// By name: the problem, and when it was last reported.
+#[derive(Default)]
+pub struct WaitingSenders(BTreeMap<String, (String, Time)>);
+
+impl WaitingSenders {
+    pub fn problems(&self, now: Time) -> impl Iterator<Item = (&String, &String)> {
+        let recent = self.0.iter().filter(move |(_, (_, at))| now < *at + REMEMBER_FOR);
+        recent.map(|(name, (problem, _))| (name, problem))
+    }
+
+    pub fn forget(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
+    fn note(&mut self, now: Time, name: String, problem: String) {
+        self.0.retain(|known, (_, at)| *known != name && now < *at + REMEMBER_FOR);
+        if self.0.len() < MOST_REMEMBERED {
+            self.0.insert(name, (problem, now));
+        }
+    }
+}
+
+impl Director {
+    /// Notes a sender's problem, and tells it which manifest the job has, if that is known.
+    pub fn answer_waiting_sender(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        (name, problem): (String, String),
+        corpus: Option<[u8; 32]>,
+        out: &mut Outbox,
+    ) {
+        self.waiting_senders.note(now, clipped(name), clipped(problem));
+        let paths = Some(self.log.corpus.clone());
+        let answer = corpus.map_or(Order::Alive, |corpus| Order::OtherCorpus { corpus, line: String::new(), paths });
+        self.answer_and_close(now, link, answer, out);
+    }
+}
