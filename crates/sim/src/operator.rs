@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
-use reshuffle_wire::{control::ToMaster, status::{Presence, Status}};
+use reshuffle_wire::{
+    control::ToMaster,
+    status::{Presence, Status},
+};
 use reshuffle_worker::WorkerRecord;
 
 use crate::{
@@ -44,7 +47,9 @@ impl World {
     /// Has a master go on with the members that it hears, whatever has become of the others.
     pub fn force(&mut self, master: Host) {
         let Some(Vitals::Leader(status)) = self.vitals(master) else { return };
-        let is_heard = |name: &&String| status.workers.iter().any(|it| it.name == **name && it.presence == Presence::Live);
+        let is_heard = |name: &&String| {
+            status.workers.iter().any(|it| it.name == **name && it.presence == Presence::Live)
+        };
         let remove = status.members.names().iter().filter(|name| !is_heard(name)).cloned().collect();
         self.request(master, ToMaster::ChangeMembers { add: Vec::new(), remove, force: true });
     }

@@ -246,8 +246,15 @@ impl BallotWatch {
         let (master, members) = (self.master, &proposal.payload.roster.members);
         let Some(base) = base.filter(|base| base.payload.roster.launch == proposal.payload.roster.launch)
         else {
-            ensure!(self.may_found, "{master} founds a job with no word to do so");
-            let absent = members.names().iter().find(|name| !turnout.workers.contains_key(*name));
+            ensure!(
+                self.may_found || self.setting.changes.iter().any(|it| it.is_forced),
+                "{master} founds a job with no word to do so"
+            );
+            let absent = self
+                .first_members
+                .names()
+                .iter()
+                .find(|name| members.contains(name) && !turnout.workers.contains_key(*name));
             ensure!(absent.is_none(), "launch: {master} does not wait for {absent:?}");
             return Ok(Basis::Beginning { had_every_ledger: turnout.has_every_ledger });
         };
@@ -287,7 +294,9 @@ impl BallotWatch {
             ensure!(
                 roster.launch.id == self.launch.unwrap_or_default()
                     && base.is_none_or(|base| base.payload.roster.launch.id < roster.launch.id)
-                    && roster.members == self.first_members,
+                    && (roster.members == self.first_members
+                        || self.launch.is_none()
+                            && self.setting.changes.iter().any(|it| it.is_in(&roster.members))),
                 "launch: {master} begins with {roster:?}"
             );
             return Ok(());

@@ -117,6 +117,8 @@ impl MasterWatch {
         directive: &Directive,
         record: &JobRecord,
     ) -> Result<bool, String> {
+        let is_filling = directive.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
+        self.check_filling(from.host, term, record, is_filling)?;
         let (talk, worker) = (self.conversations.entry(from).or_default(), from.peer);
         let known = talk.remembered.as_ref().filter(|it| it.is_committed).map(|label| label.number);
         let known = known.max(talk.record.replace(record.number));
@@ -127,8 +129,7 @@ impl MasterWatch {
         );
         (talk.goal, talk.coming) = (directive.goal, directive.coming());
         (talk.serial, talk.members) = (record.payload.serial(), Some(record.payload.roster.members.clone()));
-        let is_filling = directive.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
-        self.check_filling(from.host, term, record, is_filling).map(|()| is_filling)
+        Ok(is_filling)
     }
 
     pub fn started(&mut self, master: Host) {
