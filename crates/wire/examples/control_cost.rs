@@ -70,7 +70,10 @@ fn main() {
     row("a release proposed", &order(Order::Ballot(ToHolder::Propose(patch(Some(&base))))));
     row("the same as a whole record", &order(Order::Ballot(ToHolder::Propose(patch(None)))));
     row("its commit and the next goal", &order(Order::Direct(directive.into())));
-    row("welcome, uneven sizes", &order(Order::Welcome { spec: spec.into(), link: Default::default() }));
+    row(
+        "welcome, uneven sizes",
+        &order(Order::Welcome { job: None, spec: spec.into(), link: Default::default() }),
+    );
     row("a worker's report", &ToMaster::Worker(report));
     row("a wiped worker's needs", &ToMaster::Needs { goal: 400, needs: wiped });
 }

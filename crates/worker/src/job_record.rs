@@ -181,7 +181,8 @@ impl RecordKeeper {
     }
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
-        (self.tried, self.waiting_since) = (self.saving.take().expect("a save was begun"), None);
+        self.tried = self.saving.take().expect("a save was begun");
+        self.waiting_since = matches!(self.vote, Some((_, Awaits::NextSave))).then_some(now);
         if let Some((_, awaits @ Awaits::SaveUnderWay)) = &mut self.vote {
             *awaits = Awaits::Nothing;
         }

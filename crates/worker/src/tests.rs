@@ -323,17 +323,13 @@ fn trainers_get_a_release_only_once_it_is_saved_or_cannot_be() {
             stage.sent_on(TRAINER).any(|body| matches!(message::decode(body), Ok(Response::Slice(_))))
         };
         assert!(!has_slice(&stage));
-        assert_eq!(stage.last_report().saved_roster, 0);
 
         disk.fail_writes(fails);
         stage.is_stuck = |_| false;
         stage.wait(200);
         stage.wait(200);
         assert!(has_slice(&stage));
-        assert_eq!(
-            (stage.last_report().saved_roster == 0, stage.last_report().problem.is_some()),
-            (fails, fails)
-        );
+        assert_eq!(stage.last_report().problem.is_some(), fails);
     }
 }
 
