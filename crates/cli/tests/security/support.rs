@@ -163,14 +163,9 @@ impl Job {
         [
             (
                 Role::Worker,
-                control::RoleInfo::Worker {
-                    disk: reshuffle_plan::DiskLimit::JobSpare,
-                    remembered: None,
-                    seal: None,
-                    launch: None,
-                },
+                control::RoleInfo::Worker(control::WorkerInfo::default()),
             ),
-            (Role::Sender, control::RoleInfo::Sender { corpus: self.status().spec.corpus }),
+            (Role::Sender, control::RoleInfo::Sender { corpus: self.status().spec.unwrap().corpus }),
             (Role::Relay, control::RoleInfo::Relay { address: "127.0.0.1:1".into() }),
         ]
     }
@@ -197,7 +192,7 @@ impl Job {
     pub fn join(&self, caller: Caller, role: control::RoleInfo) -> Link {
         let (name, role) = ("guest".into(), Box::new(role));
         let mut link = self.dial(caller, &self.master);
-        link.say(&ToMaster::Hello { term_seen: 0, name, incarnation: 1, role, voter: Box::default() });
+        link.say(&ToMaster::Hello { job: None, term_seen: control::Term(0), name, incarnation: 1, role });
         link
     }
 

@@ -2,7 +2,7 @@
 //!
 //! | modules | their part |
 //! |---|---|
-//! | `nodes`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
+//! | `nodes`, `waiting_senders`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
 //! | `eviction` | who is heard, and who has been silent for too long |
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
@@ -30,6 +30,7 @@ mod repeat;
 mod reports;
 mod segments;
 mod status;
+mod waiting_senders;
 mod waits;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
@@ -51,6 +52,7 @@ use self::{
     outage::TotalOutage,
     record::Founded,
     relay_rates::RelayRates,
+    waiting_senders::WaitingSenders,
 };
 use crate::{LinkFor, Logbook, MasterConfig, council::Council};
 
@@ -102,6 +104,7 @@ pub struct Director {
     workers: BTreeMap<String, WorkerSlot>,
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
+    waiting_senders: WaitingSenders,
     movements: Vec<Movement>,
 
     relays: Vec<RelayAddress>,
@@ -130,6 +133,7 @@ impl Director {
             callers: BTreeMap::new(),
             workers: BTreeMap::new(),
             nodes: BTreeMap::new(),
+            waiting_senders: WaitingSenders::default(),
             movements: Vec::new(),
             relays: Vec::new(),
             relay_rates: RelayRates::default(),

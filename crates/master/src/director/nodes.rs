@@ -40,6 +40,7 @@ impl Director {
         for old in old_links.map(|(&old, _)| old).collect::<Vec<_>>() {
             self.hang_up(now, old, out);
         }
+        self.waiting_senders.forget(&name);
         let hello = NodeHello { term_seen, corpus };
         self.callers.insert(link, Caller::Node);
         self.nodes
@@ -64,7 +65,7 @@ impl Director {
                 continue;
             }
             let line = format!(
-                "sender {} reads another corpus than the job's; give it the master's --corpus and --corpus-rules, and `{}`",
+                "sender {} reads another corpus than the job's; give it the master's --corpus and `{}`",
                 node.name, self.log.corpus.selection
             );
             let paths = self.state.release.as_ref().map(|_| self.log.corpus.clone());
