@@ -67,6 +67,7 @@ echo "127.0.0.1 head" >>/etc/hosts
 mkdir /run/corpus && for n in $(seq 50); do echo "sample $n" >/run/corpus/$n; done
 sed -i 's|s3://bucket/train|/run/corpus|; s|^members.*|members = ["gpu0"]|' /etc/reshuffle/job.toml
 systemctl enable --quiet --now reshuffle@{master,relay,sender,worker}
+reshuffle init head:7400 --credentials /run/credentials-of-job
 END
 
 # Python and the package may lie in root's home, so the trainer changes user only once it has loaded them.
@@ -98,6 +99,6 @@ inside systemctl stop reshuffle@{master,relay,sender,worker}
 for role in master relay sender worker; do
     [ "$(property $role Result)" = success ] || fail "the $role did not stop cleanly"
 done
-inside sh -c 'echo RESHUFFLE_CORPUS=/nowhere >/etc/reshuffle/master.env; systemctl start reshuffle@master'
-await '[ "$(property master ActiveState)" = failed ] && inside journalctl -u reshuffle@master | grep nowhere'
+inside sh -c 'echo RESHUFFLE_JOB=another >/etc/reshuffle/master.env; systemctl start reshuffle@master'
+await '[ "$(property master ActiveState)" = failed ] && inside journalctl -u reshuffle@master | grep "another job"'
 echo "ok: nodes stop cleanly, and bad input fails the unit instead of restarting it for ever"

@@ -62,6 +62,8 @@ def test_the_systemd_units_command_and_settings_run_a_job(start, unit, tmp_path,
     hosts = [f"gpu{number}" for number in range(4)]
     for host in hosts:
         start(unit("worker"), RESHUFFLE_NAME=host, RESHUFFLE_DIR=host)
+    address = re.search("`reshuffle init (.*)`", (tmp_path / "job.toml").read_text())[1]
+    assert start(["reshuffle", "init", address, "--credentials", "credentials"]).wait(PATIENCE_S) == 0
 
     def first_slice(host):
         return reshuffle.connect(tmp_path / host / "worker.sock", timeout=PATIENCE_S).epoch(0, PATIENCE_S)
