@@ -11,6 +11,7 @@ use super::Cluster;
 
 /// What a worker's bookkeeping may add to its budget.
 const BYTES_A_SAMPLE: u64 = 128;
+const BYTES_A_MEMBER: u64 = 100;
 const BYTES_A_WORKER: u64 = 256 << 10;
 
 impl Cluster {
@@ -32,7 +33,8 @@ impl Cluster {
 
 fn shortage(workers: u64, budget: u64, mean_sample_bytes: f64, room: u64) -> Option<String> {
     let with_records = 1.0 + BYTES_A_SAMPLE as f64 / mean_sample_bytes.max(1.0);
-    let most = ((budget as f64 * with_records) as u64 + BYTES_A_WORKER).saturating_mul(workers);
+    let each = (budget as f64 * with_records) as u64 + BYTES_A_WORKER + BYTES_A_MEMBER * workers;
+    let most = each.saturating_mul(workers);
     (room < most).then(|| {
         format!(
             "the workers may take {} of disk and have {}, so they may give up side information, and \
