@@ -187,6 +187,7 @@ impl MasterWatch {
 
     pub fn save_has_begun(&mut self, master: Host) {
         self.due.remove(&master);
+        self.look_at_barrier(master);
     }
 
     /// The barrier is met when a release is first proposed. From then on any master may complete it.
