@@ -239,6 +239,14 @@ def finish(machines):
     assert [machine.exit_code() for machine in machines] == [0] * len(machines)
 
 
+def run_an_epoch(site, corpus, hosts, *flags):
+    """Returns the workers' names, and the job's scheme."""
+    machines = site.launch(hosts, *flags)
+    names = train(machines, 0, corpus)
+    finish(machines)
+    return names, machines[0].status()["spec"]["scheme"]
+
+
 def write_as_the_first_release(note):
     """Leaves in a `launch.json` only what 0.1.0 wrote there."""
     last = json.loads(note.read_text())

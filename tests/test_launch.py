@@ -17,7 +17,7 @@ import record_elastic
 import rendezvous
 from cluster import PATIENCE_S, free_port, wait_until
 from etcd_server import Etcd
-from launches import assert_refused_by_all, family, finish, train, write_as_the_first_release
+from launches import assert_refused_by_all, family, finish, run_an_epoch, train, write_as_the_first_release
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -599,14 +599,6 @@ def test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks(site
     assert [machine.exit_code() for machine in [start(0), start(1)]] == [0, 0]
 
 
-def run_an_epoch(site, corpus, hosts, *flags):
-    """Returns the workers' names, and the job's scheme."""
-    machines = site.launch(hosts, *flags)
-    names = train(machines, 0, corpus)
-    finish(machines)
-    return names, machines[0].status()["spec"]["scheme"]
-
-
 def test_a_replacement_that_once_ran_with_other_flags_does_not_change_the_shuffle(site, corpus):
     before = run_an_epoch(site, corpus, "abc")
     assert run_an_epoch(site, corpus, "d", "--transport", "relay")[1] != before[1]
@@ -648,10 +640,11 @@ def test_with_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk(site, co
     assert run_an_epoch(site, corpus, hosts, "--etcd", etcd.url)[0] == ["w0", "w2"]
 
 
-def test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk(site, corpus):
+def test_with_no_etcd_new_machines_are_given_the_names_of_a_job_that_has_shrunk(site, corpus):
     for earlier in ["abc", "ac"]:
         run_an_epoch(site, corpus, earlier)
-    assert run_an_epoch(site, corpus, "de")[0] == ["w0", "w2"]
+    assert run_an_epoch(site, corpus, "de", "--members", "w2,w0")[0] == ["w0", "w2"]
+    assert run_an_epoch(site, corpus, "ef")[0] == ["w2", "w0"]
 
 
 def test_a_tie_between_two_memberships_is_refused(site, corpus):
@@ -671,38 +664,44 @@ def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, co
     *others, tested = machines = site.launch("abc")
     train(machines, 0, corpus)
     tested.cut_power()
+    # A trial with no name of its own would wait for a master that answers.
+    (master := others[0].nodes()["master"]).send_signal(signal.SIGSTOP)
     run_an_epoch(site, corpus, "c")
+    master.send_signal(signal.SIGCONT)
     again = site.start("c", "--launch-timeout", "60s", NNODES=3, NODE_RANK=2)
     assert train([*others, again], 1, corpus) == ["w0", "w1", "w2"]
 
 
-def test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch(site, corpus):
+def test_a_launch_waits_for_an_earlier_one_in_which_another_machine_may_take_its_place(site, corpus):
     train(machines := site.launch("abc"), 0, corpus)
     machines[2].cut_power()
     port = site.port
     site.new_port()
-    train(site.launch("ec"), 1, corpus)
+    later = site.launch("ec")
+    later[1].await_line("an earlier launch of this job to end")
     site.port = port
-    successor = site.start("d", "--launch-timeout", "20s", NNODES=3, NODE_RANK=2)
-    wait_until(lambda: successor.process.poll() or "keep-command" in successor.nodes(), "it begins or ends")
-    assert successor.process.poll() == 2
+    train(first := [*machines[:2], site.start("d", NNODES=3, NODE_RANK=2)], 1, corpus)
+    assert not any("this machine is" in machine.log.read_text() for machine in later)
+    finish(first)
+    train(later, 2, corpus)
 
 
 @pytest.mark.parametrize("hosts", ["c", "ec"], ids=["alone", "with a spare"])
 @pytest.mark.parametrize("end", ["has ended", "was killed"])
 def test_a_trial_on_a_pulled_machine_does_not_keep_its_replacement_out(site, corpus, hosts, end):
-    *others, pulled = machines = site.launch("abc")
+    *others, pulled = machines = site.launch("abc", "--job", "main")
     train(machines, 0, corpus)
     pulled.cut_power()
     port = site.port
     site.new_port()
-    train(trial := site.launch(hosts), 0, corpus)
+    train(trial := site.launch(hosts, "--job", "trial"), 0, corpus)
     if end == "has ended":
         finish(trial)
     for machine in trial:
         machine.cut_power()
     site.port = port
-    assert train([*others, site.start("d", NNODES=3, NODE_RANK=2)], 1, corpus) == ["w0", "w1", "w2"]
+    replacement = site.start("d", "--job", "main", NNODES=3, NODE_RANK=2)
+    assert train([*others, replacement], 1, corpus) == ["w0", "w1", "w2"]
 
 
 @pytest.mark.parametrize("launch_id", [2**59, 2**63 - 2, 2**64 - 1])
@@ -729,62 +728,48 @@ def test_an_earlier_launch_that_could_go_on_is_waited_for_and_stopped_only_on_th
     assert_refused_by_all(first, "a later launch of this job has replaced this one")
 
 
-def leave_one_machine_running(site, corpus, moved):
+@pytest.mark.parametrize("moved", ["ab", "bc"], ids=["with its head", "without"])
+def test_a_minority_of_an_earlier_launch_is_waited_for_only_while_its_master_answers(site, corpus, moved):
     first = dict(zip("abc", site.launch("abc", "--masters", 3, "--senders", 3), strict=True))
     train(list(first.values()), 0, corpus)
     for host in moved:
-        first[host].cut_power()
+        first.pop(host).cut_power()
     site.new_port()
-
-
-def test_a_minority_of_an_earlier_launch_is_not_waited_for_if_it_has_lost_its_head(site, corpus):
-    leave_one_machine_running(site, corpus, "ab")
-    train(site.launch("ab", "--launch-timeout", "30s"), 1, corpus)
-
-
-def test_a_minority_of_an_earlier_launch_is_waited_for_if_it_can_take_machines_in(site, corpus):
-    leave_one_machine_running(site, corpus, "bc")
-    later = site.launch("bc", "--launch-timeout", "10s", command=["true"])
-    assert_refused_by_all(later, "an earlier launch of this job to end")
+    for machine in (later := site.launch(moved)):
+        machine.await_line("stop it there")
+    [left] = first.values()
+    left.signal_all(signal.SIGSTOP)
+    train(later, 1, corpus)
+    left.signal_all(signal.SIGCONT)
+    left.tell(1)
+    train(later, 2, corpus)
+    assert left.status()["epoch"] == 0
 
 
 @pytest.mark.parametrize("hosts", ["site", "network"])
-def test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers(
+def test_an_earlier_launch_whose_masters_are_paused_is_waited_for_if_most_machines_are_still_in_it(
     request, corpus, hosts
 ):
     hosts = request.getfixturevalue(hosts)
-    head, *moved = first = hosts.launch("abc", "--masters", 3, "--senders", 3)
+    *left, moved = first = hosts.launch("abc", "--masters", 2, "--senders", 2)
     train(first, 0, corpus)
-    head.nodes()["master"].send_signal(signal.SIGSTOP)
-    for machine in moved:
-        machine.cut_power()
+    for machine in left:
+        machine.nodes()["master"].send_signal(signal.SIGSTOP)
+    moved.cut_power()
     request.getfixturevalue("site").new_port()
-    later = hosts.launch("bc", "--launch-timeout", "20s", command=["true"])
-    assert_refused_by_all(later, "which is silent")
+    assert_refused_by_all(hosts.launch("c", "--launch-timeout", "20s", command=["true"]), "which is silent")
 
 
 def test_a_master_that_may_be_restarting_does_not_pass_for_a_lost_head(site, corpus):
-    head, *moved = first = site.launch("abc", "--masters", 3, "--senders", 3)
+    first = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in enumerate("abc")]
     train(first, 0, corpus)
-    head.process.send_signal(signal.SIGSTOP)
-    head.nodes()["master"].send_signal(signal.SIGKILL)
-    for machine in moved:
-        machine.cut_power()
+    first[0].process.send_signal(signal.SIGSTOP)
+    first[0].nodes()["master"].send_signal(signal.SIGKILL)
+    first[2].cut_power()
     site.new_port()
     began = time.monotonic()
-    site.launch("bc")[0].await_line("this machine is")
+    site.launch("cd")[0].await_line("this machine is")
     assert time.monotonic() - began > 5, "`run` may take 5 s to start a master again"
-
-
-def test_a_paused_master_does_not_pass_for_a_lost_head(site, corpus):
-    head, _, *moved = first = site.launch("abcd", "--masters", 2, "--senders", 2)
-    train(first, 0, corpus)
-    head.nodes()["master"].send_signal(signal.SIGSTOP)
-    for machine in moved:
-        machine.cut_power()
-    site.new_port()
-    later = site.launch("cd", "--launch-timeout", "15s", command=["true"])
-    assert_refused_by_all(later, "an earlier launch of this job to end")
 
 
 def test_an_earlier_launch_of_a_fixed_size_ends_without_a_machine_even_behind_a_cut(network, corpus):
@@ -897,8 +882,6 @@ def test_of_two_machines_that_had_one_name_the_later_counts_as_half(network, cor
     flags = ["--masters", 2, "--senders", 2, "--evict-after", "10m"]
     first["d"] = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
     train([first[host] for host in "abd"], 1, corpus)
-    note = first["d"].dir / "run-0/launch.json"
-    wait_until(lambda: json.loads(note.read_text()).get("voted_after") != 0, "it has noted its vote")
     hosts = "ac" if moved == "the replaced" else "ad"
     for host in hosts:
         first[host].cut_power()
@@ -937,32 +920,12 @@ def test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for(networ
     train(network.launch("cd", "--launch-timeout", "20s"), 1, corpus)
 
 
-@pytest.mark.parametrize(
-    "form", ["new machines", "emptied folders", "a cut that rejects", "--replace", "0.1.0", "places taken"]
-)
-def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it(network, corpus, form):
-    left = evicting_launch(network, corpus, "abcd" if form == "places taken" else "abc", "elastic")
-    (moved := left.pop("c")).cut_power()
-    if form == "emptied folders":
-        shutil.rmtree(moved.dir)
-    elif form == "0.1.0":
-        # Its note names no masters.
-        last = json.loads((note := moved.dir / "run-0/launch.json").read_text())
-        note.write_text(json.dumps({key: last[key] for key in ("id", "job", "worker", "members", "rank")}))
-    elif form == "a cut that rejects":
-        # Its calls come to a machine on which nothing listens.
-        network.sh("c", "ip addr add 10.9.0.1/32 dev lo")
-    elif form == "--replace":
-        cut_off(network, "c", left)
-    elif form == "places taken":
-        left.pop("d").cut_power()
-        cut_off(network, "cd", left)
-        left |= {
-            it: network.start(it, "--machines", "2:4", "--head", "a", "--evict-after", "5s") for it in "ef"
-        }
-    flags = ["--replace"] * (form == "--replace")
-    train(network.launch("de" if form == "new machines" else "cd", *flags), 1, corpus)
-    for machine in left.values():
-        machine.tell(1)
-    wait_until(lambda: left["a"].process.poll() or left["a"].status()["epoch"], "it ends or goes on")
-    assert left["a"].status()["epoch"] == 0
+@pytest.mark.parametrize("form", ["new machines", "--replace"])
+def test_with_no_etcd_a_launch_that_cannot_reach_an_earlier_one_is_not_disturbed_by_it(network, corpus, form):
+    """Both go on, as docs/promises.md says, and each has a whole epoch."""
+    left = evicting_launch(network, corpus, "abc", "elastic")
+    left.pop("c").cut_power()
+    cut_off(network, "c", left)
+    later = network.launch("de") if form == "new machines" else network.launch("cd", "--replace")
+    for machines, epoch in [(later, 1), (list(left.values()), 1), (later, 2)]:
+        train(machines, epoch, corpus)

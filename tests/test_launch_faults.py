@@ -55,16 +55,16 @@ def has_open(machine, file):
 
 
 def test_a_trial_that_has_not_begun_does_not_keep_a_replacement_out(site, corpus, tmp_path):
-    *others, pulled = machines = site.launch("abc")
+    *others, pulled = machines = site.launch("abc", "--job", "main")
     train(machines, 0, corpus)
     pulled.cut_power()
     port = site.port
     site.new_port()
     with hold_the_index(tmp_path) as lock:
-        [trial] = site.launch("c")
+        [trial] = site.launch("c", "--job", "trial")
         site.port = port
         wait_until(lambda: has_open(trial, lock), "the trial indexes")
-        replacement = site.start("d", "--launch-timeout", "30s", NNODES=3, NODE_RANK=2)
+        replacement = site.start("d", "--job", "main", "--launch-timeout", "30s", NNODES=3, NODE_RANK=2)
         wait_until(lambda: replacement.process.poll() or "keep-command" in replacement.nodes(), "it begins")
         assert train([*others, replacement], 1, corpus) == ["w0", "w1", "w2"]
 

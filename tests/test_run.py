@@ -419,12 +419,9 @@ def test_a_machine_is_refused_if_either_of_its_folders_may_be_the_jobs_and_their
     site.new_port()
     train(second := site.launch("b"), others_epoch, corpus)
     finish(first + second)
-    if others_epoch == 0:
-        assert train(site.launch("b"), 3, corpus) == ["w1"]
-    else:
-        assert_refused_by_all(site.launch("b", command=["true"]), "hold separate launches of this job")
-        shutil.rmtree(second[0].dir / "run-0")
-        assert train(site.launch("b"), 3, corpus) == ["w0"]
+    assert_refused_by_all(site.launch("b", command=["true"]), "hold separate launches of this job")
+    shutil.rmtree(second[0].dir / ("run-0" if others_epoch else "run-1"))
+    assert train(site.launch("b"), 3, corpus) == ["w0" if others_epoch else "w1"]
 
 
 def test_trials_that_were_there_first_and_read_more_epochs_do_not_pass_for_the_job(site, corpus):

@@ -3,6 +3,7 @@
 
 use std::{
     cell::LazyCell,
+    io::ErrorKind,
     panic,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -20,7 +21,7 @@ use reshuffle_program::{
     ports::claim_port,
     units::show_bytes,
 };
-use reshuffle_shell::ledger::etcd::Etcd;
+use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
 use reshuffle_wire::{access::Role, record::Decisions};
 
 use super::{
@@ -121,6 +122,10 @@ impl Launch {
         let dir = self.folder.node_dir(Role::Master);
         let is_writable = !dir.exists() || rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK).is_ok();
         ensure!(is_writable, "cannot write in {}", dir.display());
+        // A master sets a damaged record aside.
+        if let Some(error) = FileLedger::read(&dir).err().filter(|it| it.kind() != ErrorKind::InvalidData) {
+            bail!("cannot read the record in {}: {error}", dir.display());
+        }
         let job = self.args.job.resuming(Some(start.job.scheme));
         let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
