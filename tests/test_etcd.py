@@ -17,7 +17,7 @@ from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, w
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
-from test_two_masters import describe_copy, list_masters, set_flag, slices_within
+from test_two_masters import await_advice, describe_copy, list_masters, set_flag, slices_within
 
 
 @pytest.fixture
@@ -69,7 +69,10 @@ def hangs_up(cluster, name):
     host, port = cluster.nodes[name]["address"].split(":")
     with socket.create_connection((host, int(port)), PATIENCE_S) as link:
         link.sendall(b"\1\0\0\0\0")  # A leader would answer with its version.
-        return link.recv(1) == b""
+        try:
+            return link.recv(1) == b""
+        except ConnectionResetError:
+            return True
 
 
 def reshuffle(*arguments):
@@ -185,6 +188,10 @@ def test_after_a_wipe_a_stale_copy_and_empty_workers_evict_nobody(up, etcd, corp
     with pytest.raises(Timeout):
         in_parallel(lambda name: job.connect(name).epoch(1, timeout=12), ["w0", "w1"])
     job.signal("w2", signal.SIGCONT)
+    # One folder of three cannot vouch for the job beside a blank etcd.
+    wait_until(lambda: await_advice(job)[-2:] == ["keep", "--force"], "the master hears w2")
+    subprocess.run(await_advice(job), check=True)
+    assert (job.status()["epoch"], job.status()["members"]) == (1, job.workers)
     check_epoch(job, corpus, 1)
 
 
@@ -199,19 +206,25 @@ def test_a_leader_notices_that_etcd_has_gone_back_under_its_lease(job, etcd, cor
     assert json.loads(etcd.value("/record/released-members")) == ["w0", "w1"]
 
 
-def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back(job, corpus):
+def test_restarted_workers_need_no_standby_since_etcd_is_the_only_ledger(job, corpus):
     job.signal("m2", signal.SIGSTOP)
     for name in job.workers:
         job.kill(name)
     for name in job.workers:
         job.restart(name)
-    with pytest.raises(Timeout):
-        in_parallel(lambda name: job.connect(name).epoch(2, timeout=5), job.workers)
-    job.signal("m2", signal.SIGCONT)
     check_epoch(job, corpus, 2)
+    assert history(job) == [0, 1, 2]
 
 
-def test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job(up, etcd, corpus):
+def go_on_from_the_copy_of(job, etcd, keeper):
+    """With every worker wiped, that takes an operator's word."""
+    address = job.nodes[keeper]["address"]
+    wait_until(lambda: etcd.value("/leader") == keeper and job.status()["next"], "it has the lease")
+    assert not job.status()["leads"]
+    wait_until(lambda: reshuffle("members", address, "keep", "--force").returncode == 0, "it goes on")
+
+
+def test_a_blank_leader_does_not_begin_again_the_job_that_a_standby_alone_remembers(up, etcd, corpus):
     job, left = up(3, "--masters", 2, "--etcd", etcd.url), ["w0", "w1"]
     job.epoch(0)
     job.command("members", "remove", "w2")
@@ -239,51 +252,49 @@ def test_a_blank_leader_makes_way_for_a_standby_that_alone_remembers_the_job(up,
     wait_until(lambda: job.log.read_text().count("standing by") > before, "the other stands by")
     for name in (*job.workers, "r0", "s0"):
         job.restart(name)
+    assert not any(slices_within(job, 1, job.workers, 3))
+    go_on_from_the_copy_of(job, etcd, keeper)
     assert_whole(job.epoch(1, left), corpus)
 
 
+@pytest.mark.parametrize("witness", ["the workers", "the master's copy"])
 @pytest.mark.parametrize("ahead_by", ["a release", "a change of membership"])
-def test_a_leader_on_an_old_etcd_makes_way_for_a_standby_that_is_ahead(up, etcd, corpus, ahead_by):
-    """Ahead by a change, the two have equal serials."""
+def test_an_etcd_from_a_snapshot_undoes_nothing(up, etcd, corpus, ahead_by, witness):
+    """Ahead by a change, the two records have equal serials."""
     job, left = up(3, "--masters", 2, "--etcd", etcd.url), ["w0", "w1"]
     job.epoch(0)
-    keeper = etcd.value("/leader")
-    (stale,) = {"m0", "m1"} - {keeper}
+    wait_until(lambda: '"is_committed":true' in etcd.value("/record/job"), "the commit is saved")
     record = [key for key in etcd.list_keys() if "/record/" in key]
     snapshot = {key: etcd.ctl("get", key, "--print-value-only").removesuffix("\n") for key in record}
-    job.kill(stale)
+    job.kill("m1")
     if ahead_by == "a release":
         job.epoch(1)
     else:
         job.command("members", "remove", "w2")
+    expected = (1, job.workers) if ahead_by == "a release" else (0, left)
 
     def has_its_copy():
-        copy = (Path(job.nodes[keeper]["dir"]) / "job.json").read_bytes()
-        return b'"release":{"serial":2' in copy or b'"sign_offs":1' in copy
+        copy = json.loads((Path(job.nodes["m0"]["dir"]) / "job.json").read_text())["holder"]["record"]["payload"]
+        return (copy["release"]["epoch"], copy["roster"]["members"]) == expected
 
     wait_until(has_its_copy, "the leader has its own copy")
-    for name in (keeper, *job.workers, "r0", "s0"):
+    for name in ("m0", *job.workers, "r0", "s0"):
         job.kill(name)
-    for name in job.workers:
-        shutil.rmtree(job.nodes[name]["dir"])
     etcd.ctl("del", "--prefix", "/reshuffle/")
     for key, value in snapshot.items():
         etcd.ctl("put", key, value)
-    job.restart(stale)
-    wait_until(lambda: etcd.value("/leader") == stale, "the stale master is elected")
-    before = job.log.read_text().count("standing by")
-    job.restart(keeper)
-    wait_until(lambda: job.log.read_text().count("standing by") > before, "the other stands by")
-    for name in (*job.workers, "r0", "s0"):
+    for name in job.workers if witness != "the workers" else ():
+        shutil.rmtree(job.nodes[name]["dir"])
+    for name in ("m1" if witness == "the workers" else "m0", *job.workers, "r0", "s0"):
         job.restart(name)
-    wait_until(lambda: "has a later record than etcd" in job.log.read_text(), "the leader makes way")
-    wait_until(lambda: job.status()["leads"], "the standby leads")
-    expected = (1, job.workers) if ahead_by == "a release" else (0, left)
+    if witness != "the workers":
+        go_on_from_the_copy_of(job, etcd, "m0")
+    wait_until(lambda: job.status()["leads"], "a master leads")
     assert (job.status()["epoch"], job.status()["members"]) == expected
     assert_whole(job.epoch(2, expected[1]), corpus)
 
 
-def test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed(job, up, etcd):
+def test_a_standby_with_the_record_of_another_run_takes_the_right_one_over(job, up, etcd, corpus):
     longer = up(3, "--etcd", etcd.url)
     for epoch in range(4):
         longer.epoch(epoch)
@@ -292,8 +303,10 @@ def test_a_standby_with_the_record_of_another_run_is_refused_before_it_is_needed
     argv = job.nodes["m1"]["argv"]
     argv[argv.index("--dir") + 1] = longer.nodes["m0"]["dir"]
     job.restart("m1")
-    assert wait_until(lambda: job.exit_status("m1"), "the standby exits") == 2
-    assert "left from another run" in job.log.read_text()
+    job.kill("m2")
+    job.kill("m0")
+    assert_whole(job.epoch(2), corpus)
+    assert history(job) == [0, 1, 2]
 
 
 def test_a_disk_that_hangs_does_not_cost_the_leader_its_lease(up, etcd, corpus, disks):
@@ -542,14 +555,16 @@ def test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_b
         shutil.rmtree(cluster.nodes[name]["dir"])
     for name in ("m0", "m1", "r0", "s0", *cluster.workers):
         cluster.restart(name)
+    cluster.command("init")
     cluster.epoch(0)
     for name in ("m0", "m1"):
         argv = ("status", cluster.nodes[name]["dir"], "--json")
         wait_until(lambda argv=argv: '"epoch":0' in reshuffle(*argv).stdout.replace(" ", ""), "it has a copy")
 
+    key = f"/{cluster.status()['run']}/record/release"
     etcd.wipe()
     etcd.restore_alone(tmp_path / "snapshot")
-    wait_until(lambda: cluster.exit_status("m0") or '"epoch":0' in etcd.value("/release"), "it is put back")
+    wait_until(lambda: cluster.exit_status("m0") or '"epoch":0' in (etcd.value(key) or ""), "it is put back")
     assert [cluster.exit_status(name) for name in ("m0", "m1")] == [None, None]
     check_epoch(cluster, corpus, 1)
     assert history(cluster) == [0, 1]
@@ -592,8 +607,10 @@ def test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_e
     etcd.start()
     for name in rest:
         cluster.restart(name)
+    cluster.command("init")
     cluster.epoch(0)
     cluster.kill("m0")
     cluster.signal("m1", signal.SIGCONT)
-    wait_until(lambda: not cluster.is_running("m1") or '"epoch":29' in etcd.value("/release"), "m1 has acted")
+    wait_until(lambda: etcd.value("/leader") == "m1" and cluster.status()["leads"], "m1 has acted")
     assert '"epoch":0' in etcd.value("/release")
+    assert history(cluster) == [0]

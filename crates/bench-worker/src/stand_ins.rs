@@ -73,7 +73,15 @@ pub struct MasterWithStandIns {
 
 impl MasterWithStandIns {
     pub fn new(master: Master, job: Job, observer: Observer) -> Self {
-        Self { master, job, observer, stand_ins: Vec::new(), last_report: None, repeat_at: Time::MAX, saved: None }
+        Self {
+            master,
+            job,
+            observer,
+            stand_ins: Vec::new(),
+            last_report: None,
+            repeat_at: Time::MAX,
+            saved: None,
+        }
     }
 
     fn say_hello(&mut self, now: Time, mut hello: ToMaster, out: &mut Outbox) {

@@ -32,6 +32,7 @@ use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
+    record::JobRecord,
 };
 
 pub use self::{
@@ -108,6 +109,13 @@ impl Master {
         };
         master.exchange_news(now, &mut Outbox::default());
         Ok(master)
+    }
+
+    /// Gives a master whose etcd is blank the last record that it saw there. The ledger stays blank, so this adds to no
+    /// quorum. But the job is not begun again, and an operator can go on from it if the workers have lost theirs too.
+    pub fn recall(&mut self, now: Time, record: JobRecord) {
+        self.council.recall(record);
+        self.exchange_news(now, &mut Outbox::default());
     }
 
     /// Gives it the settings with which to found the job. It uses them only if no holder has a record.
@@ -204,7 +212,7 @@ impl Master {
         if self.has_named_record() {
             self.director.set_has_init(false);
         }
-        if self.director.hears_most_members(now) || self.has_quorum(now) {
+        if self.director.hears_most_members(now) && !self.awaits_init() || self.has_quorum(now) {
             self.heard_most_members_at = now;
         }
         if !self.council.is_proposing() {

@@ -58,7 +58,8 @@ pub fn ask_among(
     }
     // A standby would take the change, and the job never hear of it. But one that turns workers away may ask for
     // an operator's word, which changes nothing.
-    let is_only_a_word = *request == ToMaster::Init || matches!(request, ToMaster::ChangeMembers { add, remove, force: true } if add.is_empty() && remove.is_empty());
+    let is_only_a_word = *request == ToMaster::Init
+        || matches!(request, ToMaster::ChangeMembers { add, remove, force: true } if add.is_empty() && remove.is_empty());
     if masters.len() > 1
         && !is_only_a_word
         && !status.leads
@@ -105,7 +106,12 @@ fn find_leader(
         });
         match (outcome, &failure) {
             (Ok(found), _) if found.1.leads => return Ok(found),
-            (Ok(found), _) => best = best.into_iter().chain([found]).max_by_key(|(_, status)| (status.run.is_some(), status.term)),
+            (Ok(found), _) => {
+                best = best
+                    .into_iter()
+                    .chain([found])
+                    .max_by_key(|(_, status)| (status.run.is_some(), status.term))
+            }
             (Err(error), OperatorError::Unreachable(_)) => failure = error,
             (Err(_), _) => {}
         }

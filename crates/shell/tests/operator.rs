@@ -25,7 +25,8 @@ fn a_change_is_given_longer_than_the_status_before_it() {
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 1));
-        let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(1).unwrap()));
+        let record =
+            JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(1).unwrap()));
         let saved = Saved { holder: JobHolder::new(record.number, record), ..Saved::default() };
         let answer = FromMaster { term: Term(1), order: Order::Status(saved.status().unwrap().into()) };
         let (mut link, _) = listener.accept().unwrap();

@@ -88,7 +88,14 @@ impl RunFolder {
     /// What the nodes' folders hold, the masters' first. A record that cannot be read is for its node to report.
     pub fn records(&self) -> impl Iterator<Item = Decisions> {
         let of_worker = |dir: DirEntry| {
-            Some(WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??.holder.record()?.payload.clone())
+            Some(
+                WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?)
+                    .ok()??
+                    .holder
+                    .record()?
+                    .payload
+                    .clone(),
+            )
         };
         let workers = fs::read_dir(self.path.join("workers")).into_iter().flatten().flatten();
         self.masters_records().chain(workers.filter_map(of_worker))
@@ -136,8 +143,9 @@ impl RunFolder {
             |run: &Path| fs::read_to_string(run.join(ETCD_JOB)).ok().filter(|name| !name.is_empty());
         let path = host::path_text(&self.path)?;
         let recorded = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?);
-        let last_path =
-            recorded.as_ref().and_then(|record| Path::new(&record.logbook.corpus.manifest).parent()?.to_str());
+        let last_path = recorded
+            .as_ref()
+            .and_then(|record| Path::new(&record.logbook.corpus.manifest).parent()?.to_str());
         let original_of = |name: &str| {
             let is_another = |run: &Path| {
                 name_in(run).is_some_and(|its| its == name)

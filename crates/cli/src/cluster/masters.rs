@@ -23,7 +23,10 @@ pub fn check_election(nodes: &NodeFlags) -> Result<()> {
 pub fn job_name(nodes: &NodeFlags, folder: &RunFolder, stored: Option<&JobName>) -> Result<Option<JobName>> {
     match (nodes.job_name.name(), stored) {
         (Some(given), Some(stored)) if given != stored => {
-            bail!("{} belongs to the job {stored}; give --job {stored}, or another --dir", folder.path.display())
+            bail!(
+                "{} belongs to the job {stored}; give --job {stored}, or another --dir",
+                folder.path.display()
+            )
         }
         // It is the name in etcd too, and so outlasts the nodes' folders.
         (None, None) if nodes.masters > 1 => Ok(Some(folder.name_in_etcd(&nodes.etcd.urls()?)?.parse()?)),

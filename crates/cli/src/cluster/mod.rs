@@ -141,7 +141,8 @@ impl Cluster {
         let count = nodes.workers.names().len();
         if workers_before != Some(count) && !(status.members == nodes.workers && (is_new || status.leads)) {
             let add = nodes.workers.names().to_vec();
-            let remove = status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
+            let remove =
+                status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
             // If we are stopped now, the membership is that of no number, and the next start sets it.
             cluster.folder.save_worker_count(0)?;
             // We hold the folder, so no other node of the job runs.
@@ -157,12 +158,7 @@ impl Cluster {
     }
 
     /// Starts the first master, and the standbys once it has accepted the job.
-    fn start_masters(
-        &mut self,
-        corpus_args: &[String],
-        job: &JobFlags,
-        nodes: &NodeFlags,
-    ) -> Result<()> {
+    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
@@ -179,7 +175,10 @@ impl Cluster {
         let spec = job.spec(&self.manifest);
         let accepted = self.await_status(|status| status.spec.is_some()).and_then(|status| {
             let run = self.folder.path.display();
-            ensure!(status.spec == Some(spec), "etcd has another job for {run}; put its corpus back, or give a new --dir");
+            ensure!(
+                status.spec == Some(spec),
+                "etcd has another job for {run}; put its corpus back, or give a new --dir"
+            );
             Ok(())
         });
         accepted.inspect_err(|_| {
@@ -218,7 +217,8 @@ impl Cluster {
         self.await_status(|status| {
             let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
             present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count() >= usize::from(nodes.senders) + usize::from(relays)
+                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count()
+                    >= usize::from(nodes.senders) + usize::from(relays)
                 && masters.iter().all(|master| TcpStream::connect(master).is_ok())
         })
     }

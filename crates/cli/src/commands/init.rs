@@ -22,7 +22,9 @@ pub fn run(Args { run }: Args) -> Result<()> {
     let line = match (status.job.filter(|_| status.run.is_some()), status.epoch) {
         (Some(job), Some(epoch)) => format!("the job {job} is in epoch {epoch}"),
         (Some(job), None) => format!("the job {job} is founded"),
-        (None, _) => "the job begins once the master has indexed the corpus and all its workers have come".into(),
+        (None, _) => {
+            "the job begins once the master has indexed the corpus and all its workers have come".into()
+        }
     };
     Ok(writeln!(stdout(), "{line}")?)
 }

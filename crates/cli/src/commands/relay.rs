@@ -32,5 +32,8 @@ pub fn run(args: Args) -> Result<()> {
         None => bound.to_string(),
     };
     network.security().permit_later(&address)?;
-    node::serve(network, &mut Relay::new(RelayConfig { identity, job, masters, address, memory: host::memory() }))
+    node::serve(
+        network,
+        &mut Relay::new(RelayConfig { identity, job, masters, address, memory: host::memory() }),
+    )
 }

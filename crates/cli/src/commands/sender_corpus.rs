@@ -52,7 +52,8 @@ impl ManifestSearch {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => format!(
                     "{} has other samples than the job began with; put the corpus back, or correct --corpus; {}",
-                    self.corpus.location, indexing::IF_BEGUN_EARLIER
+                    self.corpus.location,
+                    indexing::IF_BEGUN_EARLIER
                 ),
                 Err(error) if is_a_mistake_in_the_flags(&error) => return Err(error.into()),
                 Err(error) => error.to_string(),
@@ -66,9 +67,14 @@ impl ManifestSearch {
     }
 
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.
-    fn try_to_make(&self, wanted: Option<Digest>, rejected: Option<Digest>) -> Result<Option<Manifest>, CorpusError> {
+    fn try_to_make(
+        &self,
+        wanted: Option<Digest>,
+        rejected: Option<Digest>,
+    ) -> Result<Option<Manifest>, CorpusError> {
         let Some(digest) = wanted else {
-            return indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options()).map(Some);
+            return indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options())
+                .map(Some);
         };
         let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
         // A node that shares the path, or an operator, may have put it in place.
@@ -100,7 +106,8 @@ impl ManifestSearch {
     }
 
     fn ask_the_masters(&self, problem: &str) -> Option<(Digest, Option<CorpusPaths>)> {
-        let question = ToMaster::AskCorpus { job: self.job.clone(), name: self.sender.clone(), problem: problem.into() };
+        let question =
+            ToMaster::AskCorpus { job: self.job.clone(), name: self.sender.clone(), problem: problem.into() };
         let answers = operator::ask_all(&self.masters, &question, &self.security, MASTERS_ANSWER_WITHIN);
         answers.into_iter().find_map(|answer| match answer {
             Ok(Order::OtherCorpus { corpus, paths, .. }) => Some((corpus, paths)),
@@ -113,7 +120,9 @@ fn is_a_mistake_in_the_flags(error: &CorpusError) -> bool {
     use std::io::ErrorKind::{QuotaExceeded, StorageFull};
     match error {
         CorpusError::Write { cause, .. } => !matches!(cause.kind(), StorageFull | QuotaExceeded),
-        CorpusError::OtherSelection { .. } | CorpusError::OtherVersion { .. } | CorpusError::BadManifest { .. } => true,
+        CorpusError::OtherSelection { .. }
+        | CorpusError::OtherVersion { .. }
+        | CorpusError::BadManifest { .. } => true,
         _ => false,
     }
 }

@@ -41,7 +41,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
-    let spec = &status.spec.clone().context("this master has never led, and knows of no job yet; give the leader")?;
+    let spec = &status
+        .spec
+        .clone()
+        .context("this master has never led, and knows of no job yet; give the leader")?;
     let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
     let own_manifests = args.run.own_manifests()?;
     let path = args.manifest.or_else(|| own_manifests.into_iter().find(is_the_jobs));

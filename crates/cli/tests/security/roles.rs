@@ -197,7 +197,10 @@ fn nodes_speak_only_to_a_master_at_the_masters_address_and_outlast_any_impostor(
 fn an_operator_believes_only_a_master() {
     let job = Job::start();
     let (listener, address) = listen();
-    let status = message::encode(&control::FromMaster { term: control::Term(1), order: Order::Status(job.status().into()) });
+    let status = message::encode(&control::FromMaster {
+        term: control::Term(1),
+        order: Order::Status(job.status().into()),
+    });
     for role in Role::ALL {
         let command = job.spawn(&format!("status {address} --credentials ours"));
         let mut link = job.answer(role, &listener);

@@ -58,7 +58,8 @@ fn a_stranger_cannot_change_the_membership() {
 #[test]
 fn a_stranger_cannot_read_samples() {
     let job = Job::start();
-    let (relay, hello) = (job.relay(), ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into()));
+    let (relay, hello) =
+        (job.relay(), ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into()));
     job.read_a_sample(&relay, &hello);
     for stranger in strangers(Role::Worker) {
         assert!(

@@ -161,10 +161,7 @@ impl Job {
     /// What each kind of node says of itself in its hello to the master.
     pub fn introductions(&self) -> [(Role, control::RoleInfo); 3] {
         [
-            (
-                Role::Worker,
-                control::RoleInfo::Worker(control::WorkerInfo::default()),
-            ),
+            (Role::Worker, control::RoleInfo::Worker(control::WorkerInfo::default())),
             (Role::Sender, control::RoleInfo::Sender { corpus: self.status().spec.unwrap().corpus }),
             (Role::Relay, control::RoleInfo::Relay { address: "127.0.0.1:1".into() }),
         ]

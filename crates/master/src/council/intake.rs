@@ -38,6 +38,8 @@ pub struct Intake {
     favoured_run: Option<RunId>,
     /// The latest record came from a worker, and has no seal of these credentials.
     is_hearsay: bool,
+    /// The latest record is the copy in this master's folder.
+    is_recalled: bool,
     /// An operator has said to believe such records.
     takes_hearsay: bool,
     /// Such a record is on offer, and nothing is decided meanwhile.
@@ -297,10 +299,16 @@ impl Council {
         self.start_from_latest(follows, is_from_a_worker);
     }
 
+    /// Starts from a record that no holder here vouches for.
+    pub fn recall(&mut self, record: JobRecord) {
+        self.adopt(record, false);
+        self.intake.is_recalled = true;
+    }
+
     /// Forgets a record that this master has only been shown, once no holder that is connected has that run.
     pub fn forget_unheld_record(&mut self) {
         let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
-        if self.latest().is_some_and(|record| !is_held(record.run)) {
+        if !self.intake.is_recalled && self.latest().is_some_and(|record| !is_held(record.run)) {
             (self.records, self.intake) = Default::default();
             self.start_from_latest(false, false);
         }

@@ -66,15 +66,18 @@ pub fn describe_job(Status { job, spec, members, link, term, .. }: &Status) -> S
         None => String::new(),
     };
     let name = job.as_ref().map_or(String::new(), |job| format!("{job}: "));
-    let settings =
-        spec.as_ref().map_or(String::new(), |it| format!("{}, spare {}, seed {}, ", it.scheme, it.spare, it.seed));
+    let settings = spec
+        .as_ref()
+        .map_or(String::new(), |it| format!("{}, spare {}, seed {}, ", it.scheme, it.spare, it.seed));
     format!("{name}{settings}{workers} workers, {rate}{transport}, term {term}")
 }
 
 /// How many samples the corpus has, and how large it is.
 pub fn describe_size(status: &Status) -> String {
     let sizes = status.spec.as_ref().map(|spec| &spec.sizes);
-    sizes.map_or("not indexed yet".into(), |it| format!("{} samples, {}", it.samples(), show_bytes(it.bytes())))
+    sizes.map_or("not indexed yet".into(), |it| {
+        format!("{} samples, {}", it.samples(), show_bytes(it.bytes()))
+    })
 }
 
 /// The date and time in UTC, as the logs are.

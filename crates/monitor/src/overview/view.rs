@@ -1,6 +1,9 @@
 //! A job's status as text, short enough to read however many epochs and workers it has.
 
-use reshuffle_program::{corpus::describe_validation, units::{show_bytes, show_gain, show_rate}};
+use reshuffle_program::{
+    corpus::describe_validation,
+    units::{show_bytes, show_gain, show_rate},
+};
 use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
 
 use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
@@ -61,7 +64,9 @@ impl<'a> View<'a> {
         let mut lines = vec![
             format!(
                 "corpus  {} ({}), {}",
-                status.corpus.location, describe_size(status), status.corpus.selection
+                status.corpus.location,
+                describe_size(status),
+                status.corpus.selection
             ),
             format!("job     {}", describe_job(status)),
             format!("epoch   {epoch}{steady}"),

@@ -48,7 +48,9 @@ impl Ledger for LedgerThread {
         match self.outcomes.try_recv() {
             Ok(outcome) => Some(outcome),
             Err(TryRecvError::Empty) => None,
-            Err(TryRecvError::Disconnected) => Some(Err("the thread that saves the job record has failed".into())),
+            Err(TryRecvError::Disconnected) => {
+                Some(Err("the thread that saves the job record has failed".into()))
+            }
         }
     }
 

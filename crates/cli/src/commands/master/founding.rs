@@ -60,7 +60,9 @@ impl Indexer {
         let (corpus, job, span) = (corpus.clone(), self.job.clone(), tracing::Span::current());
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
-        thread::spawn(move || _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| job.spec(&manifest))));
+        thread::spawn(move || {
+            _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| job.spec(&manifest)))
+        });
         Ok(None)
     }
 

@@ -106,7 +106,8 @@ impl GivenCorpus {
             return Ok(());
         }
         self.corpus.check_against(recorded)?;
-        let is_the_jobs = recorded.location == self.corpus.location.to_string() || self.may_give(&record.payload.spec);
+        let is_the_jobs =
+            recorded.location == self.corpus.location.to_string() || self.may_give(&record.payload.spec);
         is_the_jobs.then_some(()).with_context(|| {
             format!(
                 "the job record belongs to another job (its corpus is {}, and {} has other samples); give the same \
@@ -121,6 +122,9 @@ impl GivenCorpus {
             return true;
         }
         let remade = indexing::try_to_remake(&self.corpus, &self.manifest_path, job.corpus);
-        !matches!(remade.inspect_err(|error| tracing::warn!("going by the job record, since {error}")), Ok(None))
+        !matches!(
+            remade.inspect_err(|error| tracing::warn!("going by the job record, since {error}")),
+            Ok(None)
+        )
     }
 }

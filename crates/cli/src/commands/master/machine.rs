@@ -67,7 +67,9 @@ impl Machine for Running<'_> {
             return;
         }
         match self.indexer.failure() {
-            Some(line) if self.master.spec().is_none() && matches!(message::decode(&body), Ok(ToMaster::Init)) => {
+            Some(line)
+                if self.master.spec().is_none() && matches!(message::decode(&body), Ok(ToMaster::Init)) =>
+            {
                 let order = Order::Refused(format!("the master cannot found the job: {line}"));
                 out.send(link, &FromMaster { term: Term(0), order });
             }

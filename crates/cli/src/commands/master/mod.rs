@@ -33,6 +33,7 @@ use reshuffle_shell::{
 use reshuffle_wire::{
     access::Role,
     control::{LaunchId, MasterId, RunId},
+    record::JobRecord,
 };
 
 use self::{
@@ -96,7 +97,8 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
-    let corpus = args.corpus.is_given().then(|| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
+    let corpus =
+        args.corpus.is_given().then(|| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
 
     let job = args.job.clone();
     let config = MasterConfig {
@@ -159,11 +161,14 @@ impl MasterNode {
         let Some(corpus) = self.corpus.as_ref().filter(|_| !self.knows_its_job) else { return Ok(()) };
         corpus.check_against(saved).map_err(|error| Exit::Fatal(error.to_string()))?;
         self.knows_its_job = saved.holder.record().is_some();
-        let goes_by_the_corpus = self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
+        let goes_by_the_corpus =
+            self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
         if goes_by_the_corpus && self.config.expected.corpus.is_none() {
             match corpus.index_or_recall() {
                 Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
-                Err(error) if !may_be_the_corpus_of_a_job(&error) => return Err(Exit::Fatal(error.to_string())),
+                Err(error) if !may_be_the_corpus_of_a_job(&error) => {
+                    return Err(Exit::Fatal(error.to_string()));
+                }
                 Err(_) => {}
             }
         }
@@ -171,7 +176,14 @@ impl MasterNode {
     }
 
     /// Runs the state machine until it steps down or fails.
-    fn lead(&mut self, network: &mut Network, found: Saved, storage: impl Storage, lease: Option<&Lease>) -> Exit {
+    fn lead(
+        &mut self,
+        network: &mut Network,
+        found: Saved,
+        recalled: Option<JobRecord>,
+        storage: impl Storage,
+        lease: Option<&Lease>,
+    ) -> Exit {
         let config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
@@ -181,18 +193,27 @@ impl MasterNode {
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
-        match Master::new(config, Some(found), ledger, network.now()) {
-            Ok(master) => network
-                .run(&mut Running::new(master, &mut self.indexer, &mut self.advice, lease, needs_corpus_at))
-                .unwrap_or_else(|error| Exit::Fatal(error.to_string())),
-            Err(exit) => exit,
+        let mut master = match Master::new(config, Some(found), ledger, network.now()) {
+            Ok(master) => master,
+            Err(exit) => return exit,
+        };
+        if let Some(record) = recalled {
+            master.recall(network.now(), record);
         }
+        let mut running = Running::new(master, &mut self.indexer, &mut self.advice, lease, needs_corpus_at);
+        network.run(&mut running).unwrap_or_else(|error| Exit::Fatal(error.to_string()))
     }
 
-    fn lead_alone(mut self, mut network: Network, mut ledger: FileLedger, dir: &Path, address: SocketAddr) -> Result<()> {
+    fn lead_alone(
+        mut self,
+        mut network: Network,
+        mut ledger: FileLedger,
+        dir: &Path,
+        address: SocketAddr,
+    ) -> Result<()> {
         loop {
             let exit = match self.load_folder(&mut ledger, dir, address) {
-                Ok(found) => self.lead(&mut network, found, ledger.clone(), None),
+                Ok(found) => self.lead(&mut network, found, None, ledger.clone(), None),
                 Err(exit) => exit,
             };
             step_down(&mut network, exit)?;
@@ -200,7 +221,12 @@ impl MasterNode {
     }
 
     /// A disk that fails may work again, and a folder that was deleted is made anew, for the workers to restore.
-    fn load_folder(&mut self, ledger: &mut FileLedger, dir: &Path, address: SocketAddr) -> Result<Saved, Exit> {
+    fn load_folder(
+        &mut self,
+        ledger: &mut FileLedger,
+        dir: &Path,
+        address: SocketAddr,
+    ) -> Result<Saved, Exit> {
         let failed = |error: io::Error| {
             let line = format!("cannot use the job record in {}: {error}", dir.display());
             if error.kind() == io::ErrorKind::Unsupported { Exit::Fatal(line) } else { Exit::Deposed(line) }
@@ -217,8 +243,8 @@ impl MasterNode {
     fn lead_when_elected(mut self, mut network: Network, mut candidate: Candidate) -> Result<()> {
         loop {
             let won = network.reject_callers_during(|| candidate.win(&mut |saved| self.check(saved)))?;
-            let Leadership { lease, ledger, found } = won?;
-            let exit = self.lead(&mut network, found, ledger, Some(&lease));
+            let Leadership { lease, ledger, found, recalled } = won?;
+            let exit = self.lead(&mut network, found, recalled, ledger, Some(&lease));
             drop(lease);
             step_down(&mut network, exit)?;
         }

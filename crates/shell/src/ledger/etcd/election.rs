@@ -8,9 +8,17 @@ use std::{
 
 use reshuffle_master::{Logbook, Saved};
 use reshuffle_node::Exit;
-use reshuffle_wire::{control::LaunchId, status::CorpusPaths};
+use reshuffle_wire::{
+    control::{BallotNumber, LaunchId},
+    record::JobRecord,
+    status::CorpusPaths,
+};
 
-use super::{ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy, lease::Lease, runs::RunKeys};
+use super::{
+    ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy,
+    lease::{LEASE, Lease},
+    runs::RunKeys,
+};
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 const COPY_EVERY: Duration = Duration::from_secs(5);
@@ -24,6 +32,10 @@ pub struct Candidate {
     corpus: Option<CorpusPaths>,
     copy: FolderCopy,
     copied_at: Option<Instant>,
+    /// No other master has saved since this one led, so its copy is the latest.
+    led_last: bool,
+    /// Set while etcd has neither a leader nor the record.
+    vacant_since: Option<Instant>,
 }
 
 /// Why one attempt at the lead failed.
@@ -38,6 +50,8 @@ pub struct Leadership {
     pub lease: Lease,
     pub ledger: EtcdLedger,
     pub found: Saved,
+    /// The folder's copy of the record, if etcd has lost that.
+    pub recalled: Option<JobRecord>,
 }
 
 type Check<'a> = &'a mut dyn FnMut(&Saved) -> Result<(), Exit>;
@@ -50,7 +64,7 @@ impl Candidate {
         corpus: Option<CorpusPaths>,
         copy: FolderCopy,
     ) -> Self {
-        Self { etcd, name, launch, corpus, copy, copied_at: None }
+        Self { etcd, name, launch, corpus, copy, copied_at: None, led_last: false, vacant_since: None }
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, or one that
@@ -62,6 +76,7 @@ impl Candidate {
             let news = match self.try_to_win(check) {
                 Ok(Some(victory)) => {
                     tracing::info!("elected to lead");
+                    self.led_last = true;
                     return Ok(victory);
                 }
                 Ok(None) => STANDING_BY.to_owned(),
@@ -82,6 +97,7 @@ impl Candidate {
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self, check: Check) -> Result<Option<Leadership>, Failure> {
+        let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
         let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
         if self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
             self.check_and_copy(check)?;
@@ -89,43 +105,56 @@ impl Candidate {
         if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
             return Ok(None);
         }
+        // After a wipe the last leader has the best copy, so it is given time to come first.
+        if !self.led_last && vacant_since.elapsed() < LEASE && self.lost_record(&self.read()?.1).is_some() {
+            self.vacant_since = Some(vacant_since);
+            return Ok(None);
+        }
         let lease = Lease::claim(&self.etcd, &self.name, self.launch, leader);
         let Some(lease) = lease.map_err(Failure::EtcdUnavailable)? else { return Ok(None) };
         let (stored, found) = self.read()?;
         check(&found).map_err(Failure::Fatal)?;
         let ledger = EtcdLedger::new(self.etcd.clone(), lease.id, stored, self.copy.clone());
-        Ok(Some(Leadership { lease, ledger, found }))
+        Ok(Some(Leadership { lease, ledger, recalled: self.lost_record(&found), found }))
+    }
+
+    fn lost_record(&self, found: &Saved) -> Option<JobRecord> {
+        found.holder.record().is_none().then(|| self.copy.saved()?.holder.record().cloned())?
     }
 
     fn check_and_copy(&mut self, check: Check) -> Result<(), Failure> {
         let (_, mut saved) = self.read()?;
         check(&saved).map_err(Failure::Fatal)?;
         saved.logbook.corpus = self.corpus.clone().unwrap_or(saved.logbook.corpus);
-        if self.copy.saved().as_ref() != Some(&saved) {
+        let own = self.copy.saved().unwrap_or_default();
+        self.led_last &= number_of(&saved) <= number_of(&own);
+        if own != saved {
             self.copy.replace(saved);
         }
         self.copied_at = Some(Instant::now());
         Ok(())
     }
 
-    /// The keys of this master's run, and what they hold. If etcd has lost that, the record must come from the
-    /// workers, and the folder's copy gives only the figures and events.
+    /// The keys of this master's run, and what they hold. An etcd that is behind the folder's copy has been wiped or
+    /// put back from a snapshot. It then counts as blank, and the copy gives the figures and events.
     fn read(&self) -> Result<(RunKeys, Saved), Failure> {
+        let own = self.copy.saved().unwrap_or_default();
+        let is_whole = |saved: &Saved| number_of(saved) >= number_of(&own);
         let (stored, saved) = self.read_from(&self.etcd)?;
-        if let Some(saved) = saved {
+        let saved = saved.unwrap_or_default();
+        if is_whole(&saved) {
             return Ok((stored, saved));
         }
-        let Logbook { epochs, events, .. } = self.copy.saved().unwrap_or_default().logbook;
-        let blank = Saved { logbook: Logbook { epochs, events, ..Logbook::default() }, ..Saved::default() };
-        Ok((stored, self.read_from_before_the_name()?.unwrap_or(blank)))
-    }
-
-    /// A job that is being given a name has its record under the default one until the first save.
-    fn read_from_before_the_name(&self) -> Result<Option<Saved>, Failure> {
-        let copy = self.copy.saved().unwrap_or_default();
-        let Some(record) = copy.holder.record().filter(|it| it.payload.name.is_none()) else { return Ok(None) };
-        let (_, saved) = self.read_from(&self.etcd.of_job(&Etcd::default_name(record.payload.spec.id())))?;
-        Ok(saved.filter(|it| it.holder.record().is_some_and(|former| former.number >= record.number)))
+        // A job that is being given a name has its record under the default one until the first save.
+        if let Some(record) = own.holder.record().filter(|it| it.payload.name.is_none()) {
+            let (_, former) =
+                self.read_from(&self.etcd.of_job(&Etcd::default_name(record.payload.spec.id())))?;
+            if let Some(former) = former.filter(is_whole) {
+                return Ok((stored, former));
+            }
+        }
+        let Logbook { epochs, events, .. } = own.logbook;
+        Ok((stored, Saved { logbook: Logbook { epochs, events, ..saved.logbook }, ..Saved::default() }))
     }
 
     fn read_from(&self, etcd: &Etcd) -> Result<(RunKeys, Option<Saved>), Failure> {
@@ -136,4 +165,8 @@ impl Candidate {
         })?;
         Ok((stored, saved))
     }
+}
+
+fn number_of(saved: &Saved) -> Option<BallotNumber> {
+    saved.holder.record().map(|record| record.number)
 }

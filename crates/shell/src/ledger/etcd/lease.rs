@@ -96,7 +96,10 @@ impl Validity {
     fn note(&mut self, asked_at: Instant, still_leads: Result<bool, String>) {
         match still_leads {
             Ok(true) => (self.until, self.last_failure) = (asked_at + LEASE, None),
-            Ok(false) => (self.until, self.last_failure) = (asked_at, Some("etcd has ended it, or another master has taken the lead".into())),
+            Ok(false) => {
+                (self.until, self.last_failure) =
+                    (asked_at, Some("etcd has ended it, or another master has taken the lead".into()))
+            }
             Err(line) => self.last_failure = Some(line),
         }
     }

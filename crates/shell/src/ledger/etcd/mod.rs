@@ -65,7 +65,8 @@ impl Etcd {
 
     fn through(gateway: Arc<Gateway>, job: &str) -> Self {
         let root = format!("{ROOT}{job}/");
-        let [leader_key, folder_key, masters_key] = ["leader", "folder", "masters"].map(|it| format!("{root}{it}"));
+        let [leader_key, folder_key, masters_key] =
+            ["leader", "folder", "masters"].map(|it| format!("{root}{it}"));
         Self { gateway, leader_key, root, folder_key, masters_key }
     }
 

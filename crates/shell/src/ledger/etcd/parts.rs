@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use reshuffle_master::Saved;
 use reshuffle_wire::{control::Release, status::JobEvent};
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use crate::ledger::format::{self, Decoded, RecordError, json};
 
@@ -46,7 +46,8 @@ pub fn split(saved: &Saved) -> Parts {
     }
     let mut rest = serde_json::to_value(format::versioned(&rest)).expect("a record is plain data");
     for (name, pointer) in FIELDS {
-        parts.extend(rest.pointer_mut(pointer).map(|field| (name.into(), json(&field.take()))));
+        let field = place_of(&mut rest, pointer).and_then(|(parent, key)| parent.remove(key));
+        parts.extend(field.map(|field| (name.into(), json(&field))));
     }
     parts.insert(JOB.into(), json(&rest));
     parts
@@ -57,13 +58,14 @@ pub fn split(saved: &Saved) -> Parts {
 pub fn join(parts: &Parts) -> Result<Option<Saved>, RecordError> {
     let Some(mut whole) = parsed::<Value>(parts, JOB) else { return Ok(None) };
     for (name, pointer) in FIELDS.into_iter().rev() {
-        if let Some(field) = whole.pointer_mut(pointer) {
-            *field = parsed(parts, name).unwrap_or_default();
+        if let Some((parent, key)) = place_of(&mut whole, pointer) {
+            parent.insert(key.into(), parsed(parts, name).unwrap_or_default());
         }
     }
     let saved = format::decode(&json(&whole)).and_then(|mut decoded| {
         if let Decoded::Old(old) = &mut decoded {
-            old.state.release = old_release(parts).ok_or(RecordError::Damaged("its release is damaged".into()))?;
+            old.state.release =
+                old_release(parts).ok_or(RecordError::Damaged("its release is damaged".into()))?;
         }
         decoded.into_saved()
     });
@@ -82,11 +84,17 @@ pub fn join(parts: &Parts) -> Result<Option<Saved>, RecordError> {
 
 /// The release as 0.1.0 and 0.2.0 kept it, the latter with a checksum of its own. Absent if it is damaged.
 fn old_release(parts: &Parts) -> Option<Option<Release>> {
-    let Some(mut fields) = parsed::<Option<serde_json::Map<_, _>>>(parts, RELEASE)? else { return Some(None) };
+    let Some(mut fields) = parsed::<Option<Map<_, _>>>(parts, RELEASE)? else { return Some(None) };
     fields.insert("members".into(), parsed(parts, RELEASED_MEMBERS)?);
     let checksum = fields.remove("checksum").unwrap_or_default();
     let release: Release = serde_json::from_value(fields.into()).ok()?;
     (checksum.is_null() || checksum == format::checksum_of(0, &release)).then_some(Some(release))
+}
+
+/// The object that holds this field, and the field's name.
+fn place_of<'a>(whole: &'a mut Value, pointer: &'a str) -> Option<(&'a mut Map<String, Value>, &'a str)> {
+    let (parent, key) = pointer.rsplit_once('/')?;
+    Some((whole.pointer_mut(parent)?.as_object_mut()?, key))
 }
 
 fn parsed<T: DeserializeOwned>(parts: &Parts, name: &str) -> Option<T> {
@@ -121,8 +129,10 @@ mod tests {
             let text = format!("worker w{number} disconnected");
             JobEvent { unix_s: 0.0, serial: number.div_ceil(2), kind: EventKind::Fault, text }
         };
-        saved.logbook.events = ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
-        saved.logbook.epochs = (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
+        saved.logbook.events =
+            ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
+        saved.logbook.epochs =
+            (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
         saved
     }
 

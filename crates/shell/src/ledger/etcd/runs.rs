@@ -80,7 +80,8 @@ impl Etcd {
         let mut runs = BTreeMap::new();
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             let key = String::from_utf8_lossy(&from_base64(&pair["key"])).into_owned();
-            let Some((run, name)) = key.strip_prefix(&self.root).and_then(|rest| rest.split_once(RECORD)) else {
+            let Some((run, name)) = key.strip_prefix(&self.root).and_then(|rest| rest.split_once(RECORD))
+            else {
                 continue;
             };
             let prefix = format!("{}{run}{RECORD}", self.root);
@@ -156,7 +157,10 @@ impl EtcdLedger {
         };
         match self.etcd.transact(&[self.etcd.is_led_by(self.lease), is_unchanged], operations)? {
             true => Ok(()),
-            false => Err("etcd refused the job record, since this master no longer leads, or etcd has gone back".into()),
+            false => {
+                Err("etcd refused the job record, since this master no longer leads, or etcd has gone back"
+                    .into())
+            }
         }
     }
 }
@@ -170,8 +174,10 @@ impl Storage for EtcdLedger {
         let number = getrandom::u64().map_err(|error| error.to_string())?;
         parts.insert(parts::LAST_SAVE.into(), number.to_string().into_bytes());
         let changes = parts::changes(&self.stored.parts, &parts).into_iter();
-        let operations: Vec<_> =
-            changes.map(|(name, value)| put_or_delete(&self.stored.prefix, name, value)).chain(giving_up).collect();
+        let operations: Vec<_> = changes
+            .map(|(name, value)| put_or_delete(&self.stored.prefix, name, value))
+            .chain(giving_up)
+            .collect();
         // All that is decided shares the last transaction.
         for batch in operations.rchunks(CHANGES_A_TRANSACTION).rev() {
             self.write(batch.to_vec())?;
