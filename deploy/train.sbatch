@@ -5,10 +5,11 @@
 #
 # Trains on every machine of the allocation. Submit it from a folder on a shared file system:
 #
-#   RESHUFFLE_CORPUS=s3://bucket/train sbatch --nodes 16 deploy/train.sbatch --nproc-per-node 8 train.py
+#   RESHUFFLE_CORPUS=s3://bucket/train sbatch --job-name resnet --nodes 16 deploy/train.sbatch --nproc-per-node 8 train.py
 #
 # The arguments are torchrun's, and every flag of `reshuffle run` can be set as a RESHUFFLE_ variable. The `srun`
-# line is all that a job needs. The rest gives it credentials and a folder that end with it.
+# line is all that a job needs. The rest gives it credentials and a folder that end with it. Its --job is
+# Slurm's --job-name, unless RESHUFFLE_JOB is set.
 set -euo pipefail
 
 insecure=${RESHUFFLE_INSECURE:-false}
@@ -33,4 +34,5 @@ if [ -z "${RESHUFFLE_DIR:-}" ]; then
 fi
 
 srun --label --kill-on-bad-exit "${task[@]}" \
-    reshuffle run --report "reshuffle-$SLURM_JOB_ID.html" -- "${PYTHON:-python3}" -m torch.distributed.run "$@"
+    reshuffle run --job "${RESHUFFLE_JOB:-${SLURM_JOB_NAME:-reshuffle}}" --report "reshuffle-$SLURM_JOB_ID.html" -- \
+    "${PYTHON:-python3}" -m torch.distributed.run "$@"
