@@ -111,8 +111,7 @@ impl Master {
         if !self.may_decide() {
             return None;
         }
-        let is_settled = self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed);
-        let release = self.director.release_if_confirmed(now).filter(|_| is_settled);
+        let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
         let base = match self.council.decisions_to_build_on() {
             Some(decided) => Decisions { name, ..decided },
@@ -152,7 +151,7 @@ impl Master {
             motion(Purpose::Request(link), Decisions { roster, ..base.clone() }, word)
         });
         let eviction = || {
-            let overdue = self.members_to_evict(now).ok().filter(|names| is_settled && !names.is_empty())?;
+            let overdue = self.members_to_evict(now).ok().filter(|names| !names.is_empty())?;
             motion(
                 Purpose::Eviction,
                 Decisions { roster: roster::evicting(&base.roster, overdue)?, ..base.clone() },
@@ -173,8 +172,16 @@ impl Master {
         })
     }
 
+    /// Whether this master leads, and has no proposal open. Only then are the director's members those of the base.
+    fn is_settled(&self) -> bool {
+        self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed)
+    }
+
     /// The members that have been silent for too long, or why they must stay.
     pub(crate) fn members_to_evict(&self, now: Time) -> Result<Vec<String>, String> {
+        if !self.is_settled() {
+            return Ok(Vec::new());
+        }
         self.director.members_to_evict(now, |name| self.launch.has_command_ended(name))
     }
 }

@@ -1,7 +1,7 @@
 //! A process that calls one master under a worker's name, and takes part in its ballots as a real worker would. It has
 //! no samples and no trainers.
 
-use std::sync::Arc;
+use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use reshuffle_node::{HEARTBEAT, LinkId, Machine, Outbox, Time};
@@ -22,7 +22,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Impostor {
     hello: ToMaster,
-    holder: JobHolder,
+    /// Its clones are further calls of the same process.
+    holder: Rc<RefCell<JobHolder>>,
     master: usize,
     link: Option<LinkId>,
     speak_at: Time,
@@ -30,17 +31,18 @@ pub struct Impostor {
 
 impl Impostor {
     pub fn new(hello: ToMaster, holder: JobHolder) -> Self {
-        Self { hello, holder, master: 0, link: None, speak_at: Time::ZERO }
+        Self { hello, holder: Rc::new(holder.into()), master: 0, link: None, speak_at: Time::ZERO }
     }
 
     fn vote(&mut self, request: ToHolder) -> Option<FromHolder> {
+        let mut holder = self.holder.borrow_mut();
         Some(match request {
-            ToHolder::Fetch => FromHolder::Record(Arc::new(Patch::between(None, self.holder.record()?))),
+            ToHolder::Fetch => FromHolder::Record(Arc::new(Patch::between(None, holder.record()?))),
             ToHolder::Ask(run, ballot) => {
-                FromHolder::Promised { ballot, record: self.holder.promise(run, ballot).ok()? }
+                FromHolder::Promised { ballot, record: holder.promise(run, ballot).ok()? }
             }
             ToHolder::Propose(patch) => {
-                self.holder.accept(patch.apply(self.holder.record())?).ok()?;
+                holder.accept(patch.apply(holder.record())?).ok()?;
                 FromHolder::Saved(patch.number())
             }
             ToHolder::Commit(_) => return None,
@@ -56,8 +58,9 @@ impl Machine for Impostor {
                 None => out.close(self.link.take().unwrap_or(link)),
             },
             Ok(Order::Direct(directive)) => {
-                if let Some(record) = directive.record.and_then(|patch| patch.apply(self.holder.record())) {
-                    self.holder.learn(record);
+                let mut holder = self.holder.borrow_mut();
+                if let Some(record) = directive.record.and_then(|patch| patch.apply(holder.record())) {
+                    holder.learn(record);
                 }
             }
             _ => {}
@@ -78,7 +81,7 @@ impl Machine for Impostor {
             if let ToMaster::Hello { role, .. } = &mut self.hello
                 && let RoleInfo::Worker(info) = &mut **role
             {
-                (info.holder, info.dialled) = (HolderSummary::of(&self.holder), self.master as u32);
+                (info.holder, info.dialled) = (HolderSummary::of(&self.holder.borrow()), self.master as u32);
             }
             let link = *self.link.insert(out.dial_master(&Host::Master(self.master).to_string()));
             out.send(link, &self.hello);

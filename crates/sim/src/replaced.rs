@@ -5,8 +5,9 @@ use std::time::Duration;
 use reshuffle_node::{Action, Outbox, Time};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
-    control::ToMaster,
+    control::{RoleInfo, ToMaster},
     message::{self, LENGTH_BYTES},
+    record::{HolderSummary, JobHolder},
 };
 use reshuffle_worker::WorkerRecord;
 
@@ -23,7 +24,9 @@ impl World {
         for worker in (first..=first + workers / 2).map(|it| it % workers) {
             let hello = self.next_hello_of(Host::Worker(worker));
             let saved = WorkerRecord::read(&self.folders[worker].disk).ok().flatten();
-            let frozen = hello.zip(saved).map(|(hello, saved)| Impostor::new(hello, saved.holder));
+            // Only its disk can be read, so a process that has something unsaved dies instead.
+            let frozen = hello.zip(saved).filter(|(hello, saved)| tells_of(hello, &saved.holder));
+            let frozen = frozen.map(|(hello, saved)| Impostor::new(hello, saved.holder));
             self.injection.frozen.extend(frozen.map(|process| (releases, process)));
             self.swap_disk(worker, &Snapshot::default(), lasts / 10)?;
         }
@@ -53,4 +56,9 @@ impl World {
             self.run_impostor(process, master, until);
         }
     }
+}
+
+fn tells_of(hello: &ToMaster, holder: &JobHolder) -> bool {
+    let ToMaster::Hello { role, .. } = hello else { return false };
+    matches!(&**role, RoleInfo::Worker(info) if info.holder == HolderSummary::of(holder))
 }

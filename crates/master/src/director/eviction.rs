@@ -104,7 +104,7 @@ impl Director {
     fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;
         let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
-        let needed = self.job.as_ref()?.spec.sizes.ample_disk(rest.clone().count() as u32);
+        let needed = self.spec().sizes.ample_disk(rest.clone().count() as u32);
         let (name, what, bytes) = rest.find_map(|(name, slot)| {
             let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
             match (slot.disk.fixed_bytes(), capacity) {

@@ -122,17 +122,20 @@ impl Director {
             .find_map(|(_, report)| report.problem.clone())
             .filter(|_| self.senders_are_blocked(now));
         let waiting = self.waiting_senders.problems(now).next().filter(|_| self.senders().next().is_none());
-        let sender = sender.or(waiting.map(|(name, problem)| format!("sender {name} has no samples: {problem}")));
+        let sender =
+            sender.or(waiting.map(|(name, problem)| format!("sender {name} has no samples: {problem}")));
         sender.or(worker).or_else(|| self.obstacle.clone())
     }
 
     /// Everything that stands between now and the next release, most alarming first.
     pub fn waiting_for(&self, now: Time, owes_a_vote: impl Fn(LinkId) -> bool) -> Vec<String> {
         let mut reasons = Vec::new();
-        reasons.extend(self.senders().next().is_none().then(|| match self.waiting_senders.problems(now).next() {
-            Some((name, problem)) => format!("sender {name} ({problem})"),
-            None => "a sender to start".to_owned(),
-        }));
+        reasons.extend(self.senders().next().is_none().then(
+            || match self.waiting_senders.problems(now).next() {
+                Some((name, problem)) => format!("sender {name} ({problem})"),
+                None => "a sender to start".to_owned(),
+            },
+        ));
         let has_relay = self.nodes.values().any(|node| matches!(node.kind, NodeKind::Relay { .. }));
         let lacks_relay = !has_relay && self.log.link.uses_relays();
         reasons.extend(lacks_relay.then(|| "a relay to start".to_owned()));

@@ -45,7 +45,8 @@ impl Director {
     ) {
         self.waiting_senders.note(now, clipped(name), clipped(problem));
         let paths = Some(self.log.corpus.clone());
-        let answer = corpus.map_or(Order::Alive, |corpus| Order::OtherCorpus { corpus, line: String::new(), paths });
+        let answer =
+            corpus.map_or(Order::Alive, |corpus| Order::OtherCorpus { corpus, line: String::new(), paths });
         self.answer_and_close(now, link, answer, out);
     }
 }

@@ -18,7 +18,7 @@ use super::{
     Verdict, ensure,
     eviction::SilenceWatch,
     quorum::{Basis, Turnout},
-    records::Records,
+    records::{Entry, Records},
     votes::Votes,
 };
 use crate::{
@@ -258,13 +258,14 @@ impl BallotWatch {
             ensure!(absent.is_none(), "launch: {master} does not wait for {absent:?}");
             return Ok(Basis::Beginning { had_every_ledger: turnout.has_every_ledger });
         };
-        turnout.overdue = self.has_etcd.then(|| self.setting.overdue.clone());
-        // The lists are taken from the line itself, back to the last committed record, and not from what records say of it.
-        let open =
-            records.line(base.number).take_while(|it| !it.is_committed && it.basis <= Basis::Force).count();
+        // The lists are taken from the line itself, and not from what records say of it.
+        let is_open = |it: &&Entry| !it.is_committed && !matches!(it.basis, Basis::Beginning { .. });
+        let open = records.line(base.number).take_while(is_open).count();
         let lists = records.line(base.number).take(open + 1).map(|it| &it.record.voters);
         let shown =
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
+        let awaited = shown.names().iter().filter(|name| !self.setting.overdue.contains(*name));
+        turnout.awaited = self.has_etcd.then(|| awaited.cloned().collect());
         let mut needed = Basis::Quorum;
         for list in lists.chain([&proposal.voters]) {
             let basis = turnout.basis(list, |name| members.contains(name) && shown.contains(name));

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | warm | F > n/2, and P ≥ n/2 |
 //! | cold | every ledger has answered; N = n; and F ≥ n/2 or no ledger is blank |
-//! | late | etcd has answered, and is not blank; F > n/2; the rest have been silent for `--evict-after` |
+//! | late | etcd has answered, and is not blank; F > n/2; the other members have been silent for `--evict-after` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,8 +33,8 @@ pub struct Turnout {
     pub workers: BTreeMap<String, (Seat, bool)>,
     pub has_every_ledger: bool,
     pub has_blank_ledger: bool,
-    /// Those that have been silent for `--evict-after`. Present only under etcd.
-    pub overdue: Option<BTreeSet<String>>,
+    /// The members that have not been silent for `--evict-after`. Present only under etcd.
+    pub awaited: Option<BTreeSet<String>>,
 }
 
 type Voter<'a> = (&'a String, &'a Seat);
@@ -68,7 +68,7 @@ impl Turnout {
     fn is_late(&self, voters: &[Voter]) -> bool {
         !self.has_blank_ledger
             && self.folders(voters) > voters.len() / 2
-            && self.overdue.as_ref().is_some_and(|it| self.absent(voters).all(|name| it.contains(name)))
+            && self.awaited.as_ref().is_some_and(|it| !self.absent(voters).any(|name| it.contains(name)))
     }
 
     fn absent<'a>(&self, voters: &[Voter<'a>]) -> impl Iterator<Item = &'a String> {
