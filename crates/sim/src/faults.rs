@@ -64,6 +64,8 @@ pub enum Fault {
     HangSaves,
     /// An operator forces a master to go on with the members that it hears.
     Force,
+    /// Every node restarts on the state that an earlier release would have left. Only in jobs that are aimed at it.
+    Upgrade,
 }
 
 impl Fault {
@@ -93,6 +95,7 @@ pub enum Repair {
 #[derive(Default)]
 pub struct Injection {
     pub is_over: bool,
+    pub was_upgraded: bool,
     /// When the last fault so far will have ended.
     pub repaired_at: Time,
     pub counts: BTreeMap<Fault, u64>,

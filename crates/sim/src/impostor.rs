@@ -42,7 +42,8 @@ impl Impostor {
                 FromHolder::Promised { ballot, record: holder.promise(run, ballot).ok()? }
             }
             ToHolder::Propose(patch) => {
-                holder.accept(patch.apply(holder.record())?).ok()?;
+                let proposal = patch.apply(holder.record())?;
+                holder.accept(proposal).ok()?;
                 FromHolder::Saved(patch.number())
             }
             ToHolder::Commit(_) => return None,

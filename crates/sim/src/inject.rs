@@ -18,6 +18,7 @@ use crate::{
 
 /// Time enough for workers to find another master, and for that to evict one of them and release an epoch.
 const UNHEARD_FOR: Duration = Duration::from_secs(20);
+const STALL: Duration = Duration::from_secs(2);
 
 impl World {
     pub fn plan_fault(&mut self) -> Verdict {
@@ -68,12 +69,8 @@ impl World {
                 self.stop(trainer, lasts, true);
             }
             Fault::PowerCut => self.cut_power(node, lasts)?,
-            Fault::Blackout => {
-                for node in self.scenario.nodes() {
-                    let down_for = lasts / self.random.within(1..5) as u32;
-                    self.cut_power(node, down_for)?;
-                }
-            }
+            Fault::Blackout => self.black_out(lasts)?,
+            Fault::Upgrade => self.upgrade(lasts)?,
             Fault::Pause => self.pause(node, until),
             Fault::Stall => {
                 if let Some(end) = self.any_end(node) {
@@ -190,6 +187,21 @@ impl World {
             self.network.cut(node, from.host, until);
         }
         self.pause(from.peer, until);
+    }
+
+    pub fn black_out(&mut self, lasts: Duration) -> Verdict {
+        self.scenario.nodes().into_iter().try_for_each(|node| {
+            let down_for = lasts / self.random.within(1..5) as u32;
+            self.cut_power(node, down_for)
+        })
+    }
+
+    /// Unlike a fault, this goes on to the end of the run.
+    pub fn stall(&mut self, worker: Host) {
+        let until = self.now + STALL;
+        self.processes.entry(worker).and_modify(|it| it.paused_until = it.paused_until.max(until));
+        let runs_for = Duration::from_millis(self.random.within(7000..13_000));
+        self.after(STALL + runs_for, Event::Stall(worker));
     }
 
     fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {

@@ -10,7 +10,7 @@
 //!
 //! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
 //! The second half of each of those ranges, such as from 500000000 on, has launches as by `reshuffle run`.
-//! Seeds from 3000000000 on are larger jobs between peers, one or all of which are slow.
+//! From 3000000000 on, each billion is aimed at one kind of fault. `scenario.rs` lists them.
 
 mod bad_peer;
 mod clients;
@@ -39,6 +39,7 @@ mod run;
 mod scenario;
 mod split;
 mod trace;
+mod upgrade;
 mod validator;
 mod world;
 
@@ -48,6 +49,7 @@ pub use self::{
     scenario::{
         FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
         FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED,
-        FIRST_SLOW_OWNER_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED,
+        FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+        FIRST_VALIDATION_SEED,
     },
 };

@@ -73,20 +73,22 @@ impl World {
         self.request(self.leader.filter(|_| self.scenario.shares_a_ledger).unwrap_or(chosen), ToMaster::Init);
     }
 
-    /// If workers have lost their folders while a ledger is blank, a master may have to ask whether to go on.
+    /// A master may have to ask whether to go on if workers have lost their folders while a ledger is blank, or bring
+    /// records from before there were seals on them.
     fn vouch_for_a_record(&mut self) {
         if !self.injection.is_over || self.now < self.injection.repaired_at {
             return;
         }
-        let may_ask = |status: &Status| {
-            let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
-            runs.any(|run| run != status.run) && self.judge.history.has_lost_a_folder()
-        };
-        let asks = |status: &Status| {
+        let rightly_asks = |status: &Status| {
             let advice = status.next.as_ref().and_then(|next| next.blocked.as_ref());
-            advice.is_some_and(|line| line.contains("keep --force") && !line.contains("the master at"))
+            let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
+            match advice.filter(|line| line.contains("keep --force") && !line.contains("the master at")) {
+                Some(line) if line.contains("no seal") => self.injection.was_upgraded,
+                Some(_) => runs.any(|run| run != status.run) && self.judge.history.has_lost_a_folder(),
+                None => false,
+            }
         };
-        let asking = self.statuses().find(|(_, status)| asks(status) && may_ask(status));
+        let asking = self.statuses().find(|(_, status)| rightly_asks(status));
         if let Some((master, _)) = asking {
             self.request(
                 master,

@@ -49,6 +49,12 @@ pub const FIRST_REPLACEMENT_SEED: u64 = 9_000_000_000;
 /// From here on, ledgers and workers keep losing what they have saved, and an operator uses force.
 pub const FIRST_LEDGER_SEED: u64 = 10_000_000_000;
 
+/// From here on, jobs go on from what 0.2.0 has saved.
+pub const FIRST_UPGRADE_SEED: u64 = 11_000_000_000;
+
+/// From here on, most workers keep standing still for a moment, each at its own times.
+pub const FIRST_STALL_SEED: u64 = 12_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -79,6 +85,8 @@ pub struct Scenario {
     pub bad_peer: Option<(usize, Misconduct)>,
     /// So many workers, from the first, serve the others just above the rate at which they would be given up.
     pub slow_owners: usize,
+    /// So many workers, from the first, stand still for 2 s in about 12.
+    pub stalling_workers: usize,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -138,6 +146,8 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_STALL_SEED.. => return Self::stalls(random),
+            FIRST_UPGRADE_SEED.. => return Self::upgrade(random),
             FIRST_LEDGER_SEED.. => return Self::forgetful_holders(random),
             FIRST_REPLACEMENT_SEED.. => return Self::replacements(random),
             FIRST_OPERATOR_SEED.. => return Self::busy_operator(random),
@@ -233,6 +243,7 @@ impl Scenario {
             fabric: FabricFaults::default(),
             bad_peer: None,
             slow_owners: 0,
+            stalling_workers: 0,
             masters: 1,
             shares_a_ledger: true,
             job: None,
@@ -421,6 +432,30 @@ impl Scenario {
             masters: random.pick(&[1, 2, 2, 3]),
             shares_a_ledger: random.one_in(3),
             ..Self::rival_masters(random)
+        }
+    }
+
+    fn upgrade(random: &mut Random) -> Self {
+        let mut scenario =
+            random.pick(&[Self::forgetful_holders, Self::busy_operator, Self::launches])(random);
+        scenario.faults.extend([Fault::Upgrade; 2]);
+        scenario
+    }
+
+    /// In the larger of these jobs, there is hardly a moment at which all workers run.
+    fn stalls(random: &mut Random) -> Self {
+        let members = random.pick(&[6, 12, 24, 60]);
+        let scenario = Self::plain(MemoryCorpus::new(vec![100; members * 2], u32::MAX), members, random);
+        let faults = [Fault::KillMaster, Fault::Kill, Fault::Wipe, Fault::Blackout, Fault::Leave];
+        Self {
+            fault_mix: FaultMix::Random,
+            stalling_workers: members * 5 / 6,
+            masters: random.pick(&[1, 2]),
+            shares_a_ledger: random.one_in(2),
+            faults: vec![random.pick(&faults)],
+            fault_gap: Duration::from_secs(15),
+            faults_last: (Duration::from_secs(40), 3),
+            ..scenario
         }
     }
 

@@ -46,6 +46,7 @@ pub enum Event {
     Election,
     OperatorLooks,
     Fault,
+    Stall(Host),
     Repair(Repair),
 }
 
@@ -140,6 +141,10 @@ impl World {
         world.after(Duration::ZERO, Event::Election);
         world.after(Duration::from_millis(600), Event::OperatorLooks);
         world.after(world.scenario.fault_gap / 2, Event::Fault);
+        for worker in 0..world.scenario.stalling_workers {
+            let delay = Duration::from_millis(world.random.within(0..12_000));
+            world.after(delay, Event::Stall(Host::Worker(worker)));
+        }
         world
     }
 
@@ -164,6 +169,7 @@ impl World {
             Event::Save(master, handle, save) => self.advance_save(master, handle, save),
             Event::Election => self.hold_election()?,
             Event::OperatorLooks => self.act_as_operator()?,
+            Event::Stall(worker) => self.stall(worker),
             Event::Fault => self.plan_fault()?,
             Event::Repair(repair) => self.repair(repair)?,
         }

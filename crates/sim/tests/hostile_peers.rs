@@ -13,8 +13,10 @@ use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, RelayAddress, Roster},
+    control::{Directive, FromMaster, Goal, Order, RelayAddress, Release, RunId, Term},
     message::{self, LENGTH_BYTES, Message},
+    patch::Patch,
+    record::{Decisions, JobRecord},
     relay::{FetchList, FromRelay, MAX_FETCH_SAMPLES},
 };
 use reshuffle_worker::{InlinePool, TrainerFiles, Worker, WorkerConfig};
@@ -61,6 +63,7 @@ fn job(scheme: SchemeKind, spare: f64, samples: u32) -> JobSpec {
 
 struct Victim {
     machine: Box<dyn Machine>,
+    spec: JobSpec,
     out: Outbox,
     last_line: Option<String>,
 }
@@ -69,8 +72,8 @@ impl Victim {
     fn welcomed(mut machine: Box<dyn Machine>, spec: JobSpec) -> Self {
         let mut out = Outbox::default();
         machine.poll(Time::ZERO, &mut out);
-        let mut victim = Self { machine, out, last_line: None };
-        victim.order(Order::Welcome { spec: Box::new(spec), link: Default::default() });
+        let mut victim = Self { machine, spec: spec.clone(), out, last_line: None };
+        victim.order(Order::Welcome { job: None, spec: Box::new(spec), link: Default::default() });
         victim
     }
 
@@ -83,6 +86,7 @@ impl Victim {
         };
         let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
         let config = WorkerConfig {
+            job: None,
             launch: None,
             identity,
             masters,
@@ -102,7 +106,7 @@ impl Victim {
 
     fn sender(sizes: SizeProfile, spec: JobSpec) -> Self {
         let (identity, masters) = (Identity { name: "s0".into(), incarnation: 1 }, vec!["m0".into()]);
-        let config = SenderConfig { identity, masters, corpus: [0; 32], sizes, memory: MEMORY };
+        let config = SenderConfig { job: None, identity, masters, corpus: [0; 32], sizes, memory: MEMORY };
         let pool = Inline(Encoder::new(Arc::new(Zeros), 1), VecDeque::new());
         Self::welcomed(Box::new(Sender::new(config, Box::new(pool))), spec)
     }
@@ -118,20 +122,23 @@ impl Victim {
     }
 
     fn order(&mut self, order: Order) {
-        self.hear(MASTER, &FromMaster { term: 1, order });
+        self.hear(MASTER, &FromMaster { term: Term(1), order });
     }
 
     fn direct(&mut self, workers: usize, released_to: Option<usize>, stream: Stream) {
         let members = |count| Membership::numbered(count).unwrap();
-        let roster = Some(Roster::first(members(workers)));
-        let release = released_to.map(|count| (1, 0.into(), Some(members(count))));
-        let goal = Some(first_goal(stream));
-        self.order(Order::Direct(Box::new(Directive {
-            roster,
-            release,
-            goal,
+        let release = released_to.map(|count| Release {
+            serial: 1,
+            epoch: 0,
             checkpoint: None,
-            seal: None,
+            members: members(count),
+        });
+        let decided = Decisions { release, ..Decisions::first(None, self.spec.clone(), members(workers)) };
+        let record = Some(Patch::between(None, &JobRecord::origin(RunId(1), decided)).into());
+        self.order(Order::Direct(Box::new(Directive {
+            record,
+            goal: Some(first_goal(stream)),
+            checkpoint: None,
         })));
         // The plan comes back from the worker's pool at its next turn.
         self.order(Order::Alive);

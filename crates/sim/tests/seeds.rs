@@ -1,7 +1,8 @@
 use reshuffle_sim::{
-    FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_MULTICAST_SEED,
-    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
+    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED,
+    FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+    FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -53,6 +54,22 @@ fn replaced_workers_that_wake_elect_nobody() {
     assert!(
         faults_of_passing(FIRST_REPLACEMENT_SEED..FIRST_REPLACEMENT_SEED + 30).contains(&Fault::WakeReplaced)
     );
+}
+
+#[test]
+fn the_promises_hold_while_ledgers_and_workers_lose_what_they_have_saved() {
+    let faults = faults_of_passing(FIRST_LEDGER_SEED..FIRST_LEDGER_SEED + 100);
+    assert!([Fault::LoseRecord, Fault::HangSaves, Fault::Force].iter().all(|fault| faults.contains(fault)));
+}
+
+#[test]
+fn the_promises_hold_across_an_upgrade() {
+    assert!(faults_of_passing(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 50).contains(&Fault::Upgrade));
+}
+
+#[test]
+fn a_job_goes_on_while_most_workers_keep_stalling() {
+    faults_of_passing(FIRST_STALL_SEED..FIRST_STALL_SEED + 12);
 }
 
 #[test]

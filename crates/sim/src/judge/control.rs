@@ -30,6 +30,17 @@ impl Judge {
         ))
     }
 
+    /// The holder's record or, if that is not known to be committed, its last ancestor that is.
+    pub fn last_committed(&self, holder: &JobHolder) -> Option<&JobRecord> {
+        self.records.line(holder.record()?.number).find(|entry| entry.is_committed).map(|entry| &entry.record)
+    }
+
+    /// Every holder's record has been put in another form, on disks that were rewritten for that.
+    pub fn convert(&mut self, convert: impl Fn(&JobRecord) -> Option<JobRecord>) {
+        self.history.renumber(&self.records.convert(convert));
+        self.workers.iter_mut().for_each(|worker| worker.disk_swapped());
+    }
+
     /// The master has had its turn, and what it has sent and begun to save is yet to be shown.
     pub fn has_decided(&mut self, master: Host, begins_a_save: bool) {
         if begins_a_save || self.ballots[&master].votes.is_saving() {

@@ -53,6 +53,12 @@ impl History {
         *if was_put_back { &mut self.losses.old_ledger } else { &mut self.losses.wiped_ledger } = true;
     }
 
+    /// All records have been converted, and no vote has outlasted that.
+    pub fn renumber(&mut self, numbers: &BTreeMap<BallotNumber, BallotNumber>) {
+        self.head = self.head.and_then(|head| numbers.get(&head).copied());
+        self.vouched.values_mut().for_each(|vouched| *vouched = Default::default());
+    }
+
     pub fn replaced_worker_runs(&mut self) {
         self.losses.outdated_worker = true;
     }

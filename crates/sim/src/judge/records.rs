@@ -30,6 +30,24 @@ impl Records {
         self.0.entry(number).and_modify(|entry| (entry.is_committed, entry.basis) = (true, basis));
     }
 
+    /// Keeps only the committed records, each in another form. Returns their old and new numbers.
+    pub fn convert(
+        &mut self,
+        convert: impl Fn(&JobRecord) -> Option<JobRecord>,
+    ) -> BTreeMap<BallotNumber, BallotNumber> {
+        let (old, mut numbers) = (std::mem::take(self), BTreeMap::new());
+        for entry in old.0.values().filter(|entry| entry.is_committed) {
+            let Some(record) = convert(&entry.record) else { continue };
+            let base = old.line(entry.record.number).find_map(|it| numbers.get(&it.record.number)).copied();
+            let merged =
+                old.line(entry.record.number).take_while(|it| !numbers.contains_key(&it.record.number));
+            let basis = merged.map(|it| it.basis).max().unwrap_or(entry.basis);
+            numbers.insert(entry.record.number, record.number);
+            self.add(record, base, basis);
+        }
+        numbers
+    }
+
     /// The record and then its ancestors, the latest first.
     pub fn line(&self, number: BallotNumber) -> impl Iterator<Item = &Entry> {
         successors(self.get(number), |entry| self.get(entry.base?))
