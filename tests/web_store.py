@@ -16,11 +16,13 @@ def serving(root, signature=None, has_ranges=True, versions=("ETag", "Last-Modif
     """Yields the server, which has `url` and `bytes_sent`. With a `signature` it stands in for Azure.
 
     `versions` are the headers that it gives of a file's version. A test may set `tamper`, which is given the
-    status, body and headers of each reply with a range, and returns those to send.
+    status, body and headers of each reply with a range, and returns those to send. Or it may set
+    `interfere`, which is given each request, and may return a status, body and headers to send instead.
     """
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.root, server.signature, server.has_ranges = root, signature, has_ranges
         server.versions, server.tamper, server.may_list = versions, lambda *reply: reply, True
+        server.interfere = lambda _request: None
         server.url, server.bytes_sent, server.lock = (
             f"http://127.0.0.1:{server.server_port}",
             0,
@@ -38,7 +40,9 @@ class _Handler(BaseHTTPRequestHandler):
         url = urlsplit(self.path)
         path = self.server.root / unquote(url.path).lstrip("/")
         query = {name: value for name, (value,) in parse_qs(url.query).items()}
-        if query.get("sig") != self.server.signature:
+        if answer := self.server.interfere(self):
+            self._reply(*answer)
+        elif query.get("sig") != self.server.signature:
             self._reply(403, f"<Error><Code>AuthenticationFailed</Code>{self.path}</Error>".encode())
         elif query.get("comp") == "list":
             self._reply(200, _blob_listing(path, query.get("prefix", ""), query.get("marker", "")))
@@ -52,6 +56,21 @@ class _Handler(BaseHTTPRequestHandler):
             self._reply(404, b"")
 
     do_HEAD = do_GET
+
+    def do_POST(self):
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self._reply(*self.server.interfere(self) or (405, b""))
+
+    def do_PUT(self):
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        path = self.server.root / unquote(urlsplit(self.path).path).lstrip("/")
+        if answer := self.server.interfere(self):
+            self._reply(*answer)
+        elif path.exists() and self.headers["If-None-Match"] == "*":
+            self._reply(412, b"")
+        else:
+            path.write_bytes(self.body)
+            self._reply(201, b"", {"ETag": f'"{_version(path)[1]}"'})
 
     def do_PROPFIND(self):
         self._reply(405, b"")

@@ -26,8 +26,8 @@ pub enum CorpusError {
     Empty { corpus: String },
 
     #[error(
-        "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` with \
-         the job's settings and start a new job"
+        "{name} {change} after the corpus was indexed; {}, or run `reshuffle index {corpus}` with \
+         the job's settings and start a new job", change.remedy()
     )]
     Changed { name: String, change: Change, corpus: String },
 
@@ -142,6 +142,16 @@ impl From<CorpusError> for ReadError {
             _ => Recovery::Impossible,
         };
         Self::new(recovery, error.to_string())
+    }
+}
+
+impl Change {
+    /// How a job can go on.
+    pub fn remedy(self) -> &'static str {
+        match self {
+            Self::Added => "undo that, or keep a job that has begun with an --exclude for it",
+            _ => "undo that",
+        }
     }
 }
 

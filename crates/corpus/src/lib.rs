@@ -37,14 +37,17 @@ mod staging;
 mod synthetic;
 
 pub use error::{Change, CorpusError};
-pub use index::{IndexOptions, Strays, check_files, index, remake, setting_aside, take_back};
+pub use index::{
+    IndexOptions, Strays, check_files, index, index_the_oldest, remake, setting_aside, take_back,
+};
 pub use location::{
     Location, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
 };
-pub use manifest::Manifest;
+pub use manifest::{Manifest, SharedManifest};
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::open;
 pub use selection::{Format, Selection, TokenWindow};
+pub use source::Patience;
 pub use staging::stage;
 pub use synthetic::Synthetic;

@@ -53,6 +53,19 @@ impl ObjectUrl {
         format!("{}://{}/", self.store.scheme(), self.bucket)
     }
 
+    /// Not a whole bucket, nor a folder that ends in a slash.
+    pub fn names_an_object(&self) -> bool {
+        !self.path.is_empty() && !self.path.ends_with('/')
+    }
+
+    pub(crate) fn of_bucket(&self) -> Self {
+        Self { path: String::new(), ..self.clone() }
+    }
+
+    pub(crate) fn path(&self) -> &str {
+        &self.path
+    }
+
     /// The folder to which keys are relative, which is empty or ends in a slash. Then the paths in it, sorted, if
     /// the URL names its files and needs no listing.
     pub(crate) fn root_and_files(&self) -> (String, Option<Vec<String>>) {

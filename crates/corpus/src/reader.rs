@@ -10,7 +10,7 @@ use crate::{
     error::shown,
     manifest::{Entry, Files, Origin, StagedFile},
     progress::ProgressMeter,
-    source::{self, File, Part, Source, Stamp, Storage},
+    source::{self, File, Part, Patience, Source, Stamp, Storage},
     staging::{StagingFolder, restore},
 };
 
@@ -21,7 +21,7 @@ const LOCAL_CONCURRENCY: usize = 4;
 /// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`](crate::stage) makes
 /// them all beforehand.
 pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
-    let storage = match (source::connect(location), location) {
+    let storage = match (source::connect(location, Patience::Reports), location) {
         (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
             let Entry { key, place, .. } = manifest.entry(0)?;
             source::missing_folder(path, &key[..place.map_or(0, |place| place.path_bytes)])

@@ -8,6 +8,7 @@ use reshuffle_plan::JobId;
 use reshuffle_program::{
     corpus::SelectionFlags,
     flags::{self, DiskFlags, EtcdFlag, JobFlags, MetricsFlag},
+    pinning::ManifestPlace,
     security::SecurityFlags,
     units,
 };
@@ -26,9 +27,10 @@ pub struct LaunchFlags {
     pub corpus: Location,
     #[command(flatten)]
     pub selection: SelectionFlags,
-    /// A manifest made by `reshuffle index`, which saves hashing the corpus [default: index it]
-    #[arg(long, value_name = "PATH")]
-    pub manifest: Option<PathBuf>,
+    /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
+    /// written if it has none [default: index the corpus]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    pub manifest: Option<ManifestPlace>,
     /// A folder on a local disk, where the samples stay for the next launch [default: $TMPDIR/reshuffle-$UID]
     #[arg(long)]
     pub dir: Option<PathBuf>,

@@ -30,6 +30,14 @@ impl Origin {
     pub fn corpus_of(paths: &CorpusPaths) -> String {
         format!("{} {}", paths.location, paths.selection)
     }
+
+    /// Whether the corpus is in the same place, or was typed alike, whatever the flags select there.
+    pub fn has_the_place_of(&self, ours: &Self) -> bool {
+        let place = |corpus: &Option<String>| Some(corpus.as_ref()?.split_once(" --format ")?.0.to_owned());
+        self.corpus.is_none()
+            || place(&self.corpus) == place(&ours.corpus)
+            || place(&self.typed) == place(&ours.typed)
+    }
 }
 
 /// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.

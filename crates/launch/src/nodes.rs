@@ -129,7 +129,9 @@ impl Launch {
         let dir = |role| Ok::<_, anyhow::Error>(flag("--dir", path_text(&folder.node_dir(role))?));
         let masters = flag("--master", start.master_list());
         let launch = flag("--launch", start.launch.to_string());
-        let corpus = [self.corpus().to_args()?, flag("--manifest", path_text(&folder.manifest())?)].concat();
+        let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
+        let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
+        let corpus = [corpus.to_args()?, flag("--manifest", path_text(&folder.manifest())?)].concat();
         let interface = args.interface.clone().map_or(Vec::new(), |name| flag("--interface", name));
         let ip = if start.address.is_loopback() { start.address } else { any_address_like(start.address) };
         let listen = |port| flag("--listen", SocketAddr::new(ip, port).to_string());

@@ -4,7 +4,7 @@
 use std::{
     cell::LazyCell,
     panic,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant, UNIX_EPOCH},
@@ -17,6 +17,7 @@ use reshuffle_program::{
     advice::Adviser,
     corpus::{CorpusSpec, describe_validation},
     host, indexing, logging,
+    pinning::{self, ManifestPlace},
     ports::claim_port,
     units::show_bytes,
 };
@@ -392,58 +393,26 @@ impl Launch {
         Ok(())
     }
 
-    fn manifest_path(&self) -> PathBuf {
-        self.args.manifest.clone().unwrap_or_else(|| self.corpus().default_manifest_path())
-    }
-
     /// Indexes the corpus, or checks that the index is up to date.
     fn index(&self, roles: &Roles, earlier_jobs: &[EarlierJob]) -> Result<Manifest> {
         let mut corpus = self.corpus();
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
-        let path = self.manifest_path();
-        let manifest = if self.args.manifest.is_some() {
-            let manifest = Manifest::open(&path)?;
-            manifest.check_selection(&corpus.selection)?;
+        let manifest = if let Some(place) = &self.args.manifest {
+            let manifest = place.open(&corpus, || self.own_manifest(&corpus, earlier_jobs, true))?;
+            let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
-                self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
-            } else if manifest.is_of_an_earlier_version()
-                && !earlier_jobs.iter().any(|it| self.resumes(it, &manifest))
+                self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
+            } else if manifest.selection() != corpus.selection
+                || manifest.is_of_an_earlier_version() && !is_resumed
             {
-                indexing::check_files(&corpus, &manifest, Strays::Ignore, false)?;
+                pinning::hold_to(&corpus, &manifest, Strays::Ignore, false)?;
             }
             manifest
-        } else if self.args.new_job {
-            indexing::index_again(
-                &corpus.location,
-                &path,
-                &IndexOptions { refresh: true, ..corpus.index_options() },
-            )?
-        } else if let Ok(kept) = Manifest::open(&self.folder.manifest())
-            && kept.is_of_an_earlier_version()
-            && kept.check_selection(&corpus.selection).is_ok()
-            && earlier_jobs
-                .iter()
-                .any(|it| self.resumes(it, &kept) && self.request().is_for(it.job, it.origin.as_ref()))
-        {
-            indexing::check_files(&corpus, &kept, Strays::Refuse, true)?;
-            kept
         } else {
-            indexing::index_after(&self.folder.manifest(), &corpus, &path).or_else(|error| match error {
-                CorpusError::Changed { name, change, .. } => self.remake(&corpus, &path, earlier_jobs)?.with_context(|| {
-                    format!(
-                        "{name} {change} after the corpus was indexed; undo that, or give --new-job to delete any \
-                         job that was begun on it and train on what is there"
-                    )
-                }),
-                // What an `--exclude` matched may be gone by now.
-                CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
-                    Ok(self.remake(&corpus, &path, earlier_jobs)?.ok_or(error)?)
-                }
-                error => Err(error.into()),
-            })?
+            self.own_manifest(&corpus, earlier_jobs, false)?
         };
         if roles.has(NodeKind::Master) {
             let sizes = manifest.sizes();
@@ -455,6 +424,45 @@ impl Launch {
             ));
         }
         Ok(manifest)
+    }
+
+    /// The manifest that the folder's job has kept, if this line means that job, or else the corpus's. New files stop
+    /// a job unless it `is_pinned`.
+    fn own_manifest(
+        &self,
+        corpus: &CorpusSpec,
+        earlier_jobs: &[EarlierJob],
+        is_pinned: bool,
+    ) -> Result<Manifest> {
+        let path = corpus.default_manifest_path();
+        if self.args.new_job {
+            let options = IndexOptions { refresh: true, ..corpus.index_options() };
+            return Ok(indexing::index_again(&corpus.location, &path, &options)?);
+        }
+        let (here, most) = (self.request().origin, earlier_jobs.iter().map(|it| it.machines).max());
+        let is_meant = |kept: &Manifest| {
+            let mut jobs =
+                earlier_jobs.iter().filter(|it| Some(it.machines) == most && self.resumes(it, kept));
+            jobs.any(|it| it.origin.as_ref().is_some_and(|origin| origin.has_the_place_of(&here)))
+        };
+        let kept = Manifest::open(&self.folder.manifest()).ok().filter(is_meant);
+        let outcome = match kept.map(|kept| pinning::resume(corpus, &kept, is_pinned).map(|()| kept)) {
+            None | Some(Err(CorpusError::OtherSelection { .. } | CorpusError::BadManifest { .. })) => {
+                indexing::index_after(&self.folder.manifest(), corpus, &path)
+            }
+            Some(outcome) => outcome,
+        };
+        outcome.or_else(|error| match error {
+            CorpusError::Changed { name, change, .. } => self.remake(corpus, &path, earlier_jobs)?.with_context(|| {
+                format!(
+                    "{name} {change} after the corpus was indexed; {}, or give --new-job to delete any job that \
+                     was begun on it and train on what is there", change.remedy()
+                )
+            }),
+            // What an `--exclude` matched may be gone by now, and indexing may have gained a check.
+            CorpusError::Unusable { .. } => Ok(self.remake(corpus, &path, earlier_jobs)?.ok_or(error)?),
+            error => Err(error.into()),
+        })
     }
 
     /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
@@ -483,11 +491,12 @@ impl Launch {
     fn check_and_stage(
         &self,
         corpus: &CorpusSpec,
+        place: &ManifestPlace,
         given: &Manifest,
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let would_refuse_a_new_job = || indexing::check_files(corpus, given, Strays::Refuse, false).is_err();
+        let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore, false).is_err();
         let is_new = resumed.is_empty()
             && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
@@ -502,9 +511,9 @@ impl Launch {
         let led_elsewhere = elsewhere.iter().any(|it| it.typed == here.typed && it.corpus != it.typed);
         let has_moved = !origins.is_empty() && elsewhere.len() == origins.len() || led_elsewhere && !was_here;
         let must_be_there = is_new || has_moved;
-        let strays = if must_be_there || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
-        let has_copies = !resumed.is_empty() || corpus.staging_path().exists();
-        let check = || indexing::check_files(corpus, given, strays, has_copies);
+        let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
+        let has_copies = !resumed.is_empty() || corpus.selecting_as(given).staging_path().exists();
+        let check = || pinning::hold_to(corpus, given, strays, has_copies);
         let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
         let is_empty = |folder: &Path| folder.read_dir().is_ok_and(|mut entries| entries.next().is_none());
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
@@ -527,18 +536,17 @@ impl Launch {
             ));
             // Keys that may not list the corpus may still read it.
             if outcome.is_err_and(|it| it.is_denied()) {
-                indexing::stage(corpus, given)?;
+                indexing::stage_all(&corpus.selecting_as(given), given)?;
             }
             return Ok(());
         }
         outcome.map_err(|error| match error {
             CorpusError::Changed { name, change, .. } => anyhow!(
-                "{name} {change} after {} was made; undo that, or give the --manifest of the corpus as it is now",
-                given.path().display()
+                "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is now"
             ),
             error => error.into(),
         })?;
-        Ok(indexing::stage(corpus, given)?)
+        Ok(indexing::stage_all(&corpus.selecting_as(given), given)?)
     }
 
     /// What etcd has under the name of this line's job. New machines know of the job in no other way. A sender's

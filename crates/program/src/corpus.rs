@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
-    earlier_manifest_paths, staging_path,
+    Format, IndexOptions, Location, Manifest, Selection, TokenWindow, default_manifest_path,
+    default_staging_root, earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -83,6 +83,11 @@ pub struct CorpusSpec {
 impl CorpusSpec {
     pub fn default_manifest_path(&self) -> PathBuf {
         default_manifest_path(&self.location, &self.selection)
+    }
+
+    /// With the flags that the job's manifest was made with, which are those that its nodes and its record go by.
+    pub fn selecting_as(&self, manifest: &Manifest) -> Self {
+        Self { selection: manifest.selection(), ..self.clone() }
     }
 
     pub fn earlier_manifest_paths(&self) -> Vec<PathBuf> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -57,18 +57,6 @@ pub fn index_again(
     options: &IndexOptions,
 ) -> Result<Manifest, CorpusError> {
     reshuffle_corpus::setting_aside(path, || index(location, path, options)).inspect(|_| note_as_chosen(path))
-}
-
-/// Holds the corpus to a manifest that the user has named.
-pub fn check_files(
-    corpus: &CorpusSpec,
-    given: &Manifest,
-    strays: Strays,
-    has_copies: bool,
-) -> Result<(), CorpusError> {
-    with_progress(|progress| {
-        reshuffle_corpus::check_files(&corpus.location, given, strays, has_copies, progress).map(drop)
-    })
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`.
@@ -178,13 +166,23 @@ pub fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<M
     Some(manifest)
 }
 
+/// For a sender, which goes on without what the store does not give now.
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+    stage_with(Patience::Reports, corpus, manifest)
+}
+
+/// For a command that prepares a job, and waits for the store.
+pub fn stage_all(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+    stage_with(Patience::Waits, corpus, manifest)
+}
+
+fn stage_with(patience: Patience, corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
     with_progress(|progress| {
-        reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), progress)
+        reshuffle_corpus::stage(&corpus.location, manifest, &corpus.staging_path(), patience, progress)
     })
 }
 
-fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> T {
+pub(crate) fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> T {
     // What indexing skips must be seen. In a node this fails, and the warnings go to its log.
     let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
     _ = warnings.without_time().with_target(false).try_init();

@@ -6,6 +6,7 @@ pub mod flags;
 pub mod host;
 pub mod indexing;
 pub mod logging;
+pub mod pinning;
 pub mod ports;
 pub mod process;
 pub mod security;

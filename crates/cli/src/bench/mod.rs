@@ -64,7 +64,7 @@ pub fn measure(
     let known_bytes = if let Location::Synthetic(it) = &corpus.location { it.sizes().bytes() } else { 0 };
     free_space::check_for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
-    let mut cluster = Cluster::start(dir, corpus, job, nodes, |_| ())?;
+    let mut cluster = Cluster::start(dir, corpus, None, job, nodes, |_| ())?;
     let up_s = began.elapsed().as_secs_f64();
     let is_fresh = cluster.status().is_some_and(|status| status.epoch.is_none());
     ensure!(

@@ -9,11 +9,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
-use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, default_staging_root};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Strays, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
-use reshuffle_program::{corpus::CorpusSpec, host, indexing, logging};
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    host, indexing, logging,
+    pinning::{self, ManifestPlace},
+};
 use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
 use reshuffle_store::FolderDisk;
 use reshuffle_worker::JobRecord;
@@ -60,14 +64,35 @@ impl RunFolder {
     }
 
     /// Builds or checks the manifest. The job keeps one of its own, which a later `reshuffle index` cannot
-    /// change under it.
-    pub fn index(&self, spec: &CorpusSpec) -> Result<Manifest> {
+    /// change under it. New files stop a stored job, unless a manifest is `given` or the line `is_named` as that job.
+    pub fn index(
+        &self,
+        spec: &CorpusSpec,
+        given: Option<&ManifestPlace>,
+        is_named: bool,
+    ) -> Result<Manifest> {
         if let Location::Folder(folder) = &spec.location
             && self.path.starts_with(folder)
         {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
-        self.build_or_check(spec).or_else(|error| {
+        let Some(place) = given else { return self.own_manifest(spec, is_named) };
+        let manifest = place.open(spec, || self.own_manifest(spec, true))?;
+        let recorded = self.recorded_corpus();
+        ensure!(
+            recorded.is_none_or(|digest| digest == manifest.digest()),
+            "{} belongs to a job with another manifest than {place}; drop --manifest, or give another --dir",
+            self.path.display()
+        );
+        pinning::hold_to(spec, &manifest, Strays::Ignore, true)?;
+        if recorded.is_none() {
+            self.mark(&spec.location)?;
+        }
+        self.keep(&manifest)
+    }
+
+    fn own_manifest(&self, spec: &CorpusSpec, is_named: bool) -> Result<Manifest> {
+        self.build_or_check(spec, is_named).or_else(|error| {
             if let Some(CorpusError::OtherVersion { .. }) = error.downcast_ref() {
                 return Err(error);
             }
@@ -88,34 +113,45 @@ impl RunFolder {
         Some(Self::master_dirs(&self.path).iter().find_map(of_master).or_else(of_workers)?.spec.corpus)
     }
 
-    fn build_or_check(&self, spec: &CorpusSpec) -> Result<Manifest> {
+    fn build_or_check(&self, spec: &CorpusSpec, is_named: bool) -> Result<Manifest> {
         let (corpus, options) = (&spec.location, spec.index_options());
         let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
         let first_corpus = fs::read_to_string(self.path.join(MARKER)).ok().filter(|_| own.exists());
         let Some(first_corpus) = first_corpus else {
             if self.recorded_corpus().is_none() {
-                overwrite(&self.path.join(MARKER), corpus.to_string().as_bytes())
-                    .context("cannot write in the job's folder")?;
+                self.mark(corpus)?;
             }
             if !ahead_of_time.exists() {
                 return Ok(indexing::index(corpus, &own, &options)?);
             }
-            indexing::index(corpus, &ahead_of_time, &options)?;
-            let copy = own.with_extension("copy");
-            reshuffle_folder::copy(&ahead_of_time, &copy)
-                .and_then(|file| file.sync_all())
-                .and_then(|()| fs::rename(&copy, &own))
-                .context("cannot copy the manifest into the job's folder")?;
-            return Ok(Manifest::open(&own)?);
+            return self.keep(&indexing::index(corpus, &ahead_of_time, &options)?);
         };
-        let (run, options) = (self.path.display(), IndexOptions { has_begun: true, ..options });
-        indexing::index(corpus, &own, &options).map_err(|error| match error {
+        let run = self.path.display();
+        let checked = match Manifest::open(&own) {
+            Ok(kept) => pinning::resume(spec, &kept, is_named).map(|()| kept),
+            Err(_) => indexing::index(corpus, &own, &options),
+        };
+        checked.map_err(|error| match error {
             CorpusError::OtherSelection { made_with, wanted, .. } => anyhow!(
                 "{run} belongs to a job with `{made_with}`, not `{wanted}`; give the same settings, or another --dir"
             ),
             _ if first_corpus == corpus.to_string() => error.into(),
             _ => anyhow!("{run} belongs to another job, on the corpus {first_corpus}; give another --dir"),
         })
+    }
+
+    fn mark(&self, corpus: &Location) -> Result<()> {
+        let written = overwrite(&self.path.join(MARKER), corpus.to_string().as_bytes());
+        written.map(drop).context("cannot write in the job's folder")
+    }
+
+    fn keep(&self, manifest: &Manifest) -> Result<Manifest> {
+        let (own, copy) = (self.manifest(), self.manifest().with_extension("copy"));
+        reshuffle_folder::copy(manifest.path(), &copy)
+            .and_then(|file| file.sync_all())
+            .and_then(|()| fs::rename(&copy, &own))
+            .context("cannot copy the manifest into the job's folder")?;
+        Ok(Manifest::open(&own)?)
     }
 
     /// The job's name in etcd. It is random, so that no other folder shares it: not even an earlier one at

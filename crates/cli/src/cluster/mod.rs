@@ -28,6 +28,7 @@ use reshuffle_program::{
     flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
     indexing, logging,
+    pinning::ManifestPlace,
     process::{NodeEntry, Process},
     settings,
 };
@@ -68,6 +69,7 @@ impl Cluster {
     pub fn start(
         dir: &Path,
         corpus: &CorpusSpec,
+        given_manifest: Option<&ManifestPlace>,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
@@ -82,10 +84,10 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let described = workers_described(&folder)?;
         let workers_before = folder.worker_count().or(described);
-        let corpus = &folder.with_staging(corpus);
-        let manifest = folder.index(corpus)?;
+        let manifest = folder.index(&folder.with_staging(corpus), given_manifest, false)?;
+        let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
         indexing::note_as_chosen(&folder.manifest());
-        indexing::stage(corpus, &manifest)?;
+        indexing::stage_all(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {

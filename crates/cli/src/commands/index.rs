@@ -1,13 +1,11 @@
-use std::{
-    io::{Write, stdout},
-    path::PathBuf,
-};
+use std::io::{Write, stdout};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
 use reshuffle_program::{
     corpus::{SelectionFlags, describe_validation},
     flags, indexing,
+    pinning::ManifestPlace,
     units::show_bytes,
 };
 
@@ -16,9 +14,10 @@ pub struct Args {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(value_parser = flags::location())]
     corpus: Location,
-    /// Where to put the manifest [default: in the user's cache, where jobs look for it]
-    #[arg(long, value_name = "PATH")]
-    manifest: Option<PathBuf>,
+    /// Where to put the manifest: a path, or a URL, which is written only once [default: in the user's cache, where
+    /// jobs look for it]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
     /// Make only the manifest, where no sender will run on this machine
     // Saves the room for a copy of the corpus, which for text is about 1.4 times its zstd Parquet
     // (docs/corpora.md); the time gained was not measured. Off, since a sender here would read the storage
@@ -31,21 +30,31 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let corpus = args.selection.of(&args.corpus).staged_by_default_in(default_staging_root());
-    let path = args.manifest.unwrap_or_else(|| corpus.default_manifest_path());
+    let place = args.manifest.unwrap_or_else(|| ManifestPlace::Path(corpus.default_manifest_path()));
     let staging = (!args.no_staging).then(|| corpus.staging_path());
-    let options =
-        IndexOptions { refresh: true, has_begun: false, selection: corpus.selection.clone(), staging };
-    let manifest = indexing::index_again(&corpus.location, &path, &options)?;
+    let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
+    let manifest = match &place {
+        ManifestPlace::Path(path) => indexing::index_again(&corpus.location, path, &options)?,
+        ManifestPlace::Url(shared) => {
+            shared.refuse_inside(&corpus.location)?;
+            let found = shared.fetch()?;
+            let made = indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
+            ensure!(
+                found.map_or_else(|| shared.publish(&made), Ok)?.digest() == made.digest(),
+                "{place} has the manifest of other samples, and a job may be pinned to it; give another URL, or delete that one"
+            );
+            made
+        }
+    };
     if !args.no_staging {
-        indexing::stage(&corpus, &manifest)?;
+        indexing::stage_all(&corpus, &manifest)?;
     }
     let sizes = manifest.sizes();
     writeln!(
         stdout(),
-        "{} samples, {}; the manifest is {}",
+        "{} samples, {}; the manifest is {place}",
         sizes.samples(),
-        show_bytes(sizes.bytes()),
-        path.display()
+        show_bytes(sizes.bytes())
     )?;
     if let Some(split) = describe_validation(sizes) {
         writeln!(stdout(), "{split}")?;

@@ -8,7 +8,8 @@ use reshuffle_node::{Identity, Machine};
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
     flags::{self, MetricsFlag},
-    host, logging,
+    host, indexing, logging,
+    pinning::ManifestPlace,
     security::SecurityFlags,
 };
 use reshuffle_shell::{Network, security::SecurityError};
@@ -58,9 +59,9 @@ pub struct CorpusFlags {
     corpus: Location,
     #[command(flatten)]
     selection: SelectionFlags,
-    /// Where the corpus's manifest is, or is to be made [default: where `reshuffle index` puts it]
-    #[arg(long, value_name = "PATH")]
-    manifest: Option<PathBuf>,
+    /// Where the corpus's manifest is, or is to be made: a path or a URL [default: where `reshuffle index` puts it]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
 }
 
 impl CorpusFlags {
@@ -70,8 +71,17 @@ impl CorpusFlags {
 
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
         let corpus = self.selection.of(&self.corpus);
-        let manifest =
-            self.manifest.as_ref().map_or_else(|| Ok(corpus.default_manifest_path()), std::path::absolute)?;
+        let usual = corpus.default_manifest_path();
+        let manifest = match &self.manifest {
+            None => usual,
+            Some(ManifestPlace::Path(path)) => std::path::absolute(path)?,
+            Some(url) => {
+                let open = || {
+                    url.open(&corpus, || indexing::index(&corpus.location, &usual, &corpus.index_options()))
+                };
+                indexing::outlasting_outages(|| false, open)?.path().into()
+            }
+        };
         Ok((corpus, manifest))
     }
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest};
 use reshuffle_program::flags;
+use reshuffle_program::pinning::ManifestPlace;
 
 use crate::run_argument::RunArgument;
 
@@ -35,22 +36,19 @@ pub struct Args {
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     checkpoint: Option<String>,
     /// The corpus's manifest [default: where the master has it]
-    #[arg(long, value_name = "PATH")]
-    manifest: Option<PathBuf>,
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
     let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == status.spec.corpus);
     let own_manifests = args.run.own_manifests()?;
-    let path = args.manifest.or_else(|| own_manifests.into_iter().find(is_the_jobs));
+    let path = own_manifests.into_iter().find(is_the_jobs);
     let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
-    let manifest = Manifest::open(&path)?;
-    ensure!(
-        manifest.digest() == status.spec.corpus,
-        "{} is not this job's manifest; give --manifest",
-        path.display()
-    );
+    let place = args.manifest.unwrap_or(ManifestPlace::Path(path));
+    let manifest = place.open_existing()?;
+    ensure!(manifest.digest() == status.spec.corpus, "{place} is not this job's manifest; give --manifest");
 
     let status = if args.members.is_some() { status } else { args.run.latest_after(status) };
     ensure!(

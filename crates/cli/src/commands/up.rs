@@ -6,6 +6,7 @@ use reshuffle_program::{
     corpus::SelectionFlags,
     flags::{self, JobFlags, NodeFlags},
     logging,
+    pinning::ManifestPlace,
     units::show_bytes,
 };
 
@@ -18,6 +19,10 @@ pub struct Args {
     corpus: Location,
     #[command(flatten)]
     selection: SelectionFlags,
+    /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
+    /// written if it has none
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
     /// The job's folder: new, empty, or this job's own from an earlier run
     #[arg(long, value_name = "RUN")]
     dir: PathBuf,
@@ -29,8 +34,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let corpus = args.selection.of(&args.corpus);
-    let mut cluster =
-        Cluster::start(&args.dir, &corpus, &args.job, &args.nodes, Cluster::announce_when_blocked)?;
+    let mut cluster = Cluster::start(
+        &args.dir,
+        &corpus,
+        args.manifest.as_ref(),
+        &args.job,
+        &args.nodes,
+        Cluster::announce_when_blocked,
+    )?;
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::notice(&format!(

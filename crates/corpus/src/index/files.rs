@@ -1,6 +1,6 @@
 //! Indexes files and objects: lists them, and reads those that are not yet known.
 
-use std::{path::Path, sync::OnceLock};
+use std::{collections::BTreeSet, path::Path, sync::OnceLock};
 
 use super::{
     checkpoint::Checkpoint,
@@ -35,22 +35,14 @@ pub fn index(
     meter: &ProgressMeter,
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
-    let Listing { files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
+    let Listing { mut files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
         Listing::of(source, selection, meter)?;
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = options.has_begun || !options.refresh && old.is_some();
-    if !unmatched.is_empty() && !has_begun {
-        let search = Filter::new("--exclude", &unmatched)?.into_search();
-        if selection.exclude.len() > unmatched.len() {
-            // They may match inside a folder that another glob has left out.
-            source.list(&search, &|_| {})?;
-        }
-        if let Some(glob) = search.unmatched().next() {
-            let name = format!("--exclude '{}'", printable(glob.as_bytes()));
-            let problem = format!("matches nothing in {}", source.location());
-            return Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"));
-        }
+    if !has_begun {
+        refuse_unmatched(source, &unmatched, selection.exclude.len() > unmatched.len())?;
     }
+    files.retain(|file| !options.left_out.contains(&file.path));
     let validation = validation::filter(source.location(), selection, &files)?;
     let train_on = Filter::new("--train-on", &selection.train_on)?;
     let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
@@ -116,8 +108,9 @@ pub fn index(
             "leaving out {entries} entries of {shards}: they are hidden, have no extension, or lie in a __folder__"
         ));
     }
-    // No later listing may pass for this one, if a file was not read as it was listed.
-    let is_in_question = indexed.iter().any(|it| it.file.stamp.version.is_empty());
+    // No later listing may pass for this one, if a file was left out, or not read as it was listed.
+    let is_in_question =
+        !options.left_out.is_empty() || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
@@ -136,6 +129,23 @@ pub fn index(
     let manifest = ranking::write_manifest(source.location(), &indexed, &validation, files, path)?;
     checkpoint.remove();
     Ok(manifest)
+}
+
+/// Refuses the first of these `--exclude` globs that matches nothing. One that `may_match` is looked for in the whole
+/// corpus, also inside folders that other globs leave out.
+pub fn refuse_unmatched(
+    source: &dyn Source,
+    globs: &BTreeSet<String>,
+    may_match: bool,
+) -> Result<(), CorpusError> {
+    let search = Filter::new("--exclude", globs)?.into_search();
+    if may_match && !globs.is_empty() {
+        source.list(&search, &|_| {})?;
+    }
+    let Some(glob) = search.unmatched().next() else { return Ok(()) };
+    let name = format!("--exclude '{}'", printable(glob.as_bytes()));
+    let problem = format!("matches nothing in {}", source.location());
+    Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"))
 }
 
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.

@@ -8,17 +8,19 @@ use super::{
     checkpoint::Checkpoint,
     files::{compare_listing, passes},
     indexed_file::{ByPath, IndexedFile},
-    listing::Survey,
+    listing::{self, Survey},
+    options::IndexOptions,
+    other_flags::OtherFlags,
 };
 use crate::{
-    Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, default_manifest_path,
+    Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, Selection, default_manifest_path,
     file_kind::FileKind,
     formats::{Context, Extent, FormatError, Input, read_pieces},
     key::SampleName,
     manifest::{Files, Origin, beside},
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{self, File, Source, Stamp, Storage},
+    source::{self, File, Patience, Source, Stamp, Storage},
 };
 
 /// What to make of a file of data that the manifest does not name.
@@ -29,26 +31,44 @@ pub enum Strays {
 }
 
 /// Fails unless the manifest's files still give its samples, and returns the full names of the strays. Reads only
-/// files whose stamps are new.
+/// files whose stamps are new. `selection` may differ from the manifest's, if it chooses the same samples.
 ///
 /// Unless something `has_copies` of the samples, senders will read and check them all. Then this reads only tars,
 /// which can gain a sample or rename one and keep their size.
 pub fn check_files(
     location: &Location,
+    selection: &Selection,
     manifest: &Manifest,
     strays: Strays,
     has_copies: bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
+    IndexOptions { selection: selection.clone(), ..Default::default() }.check(location)?;
+    let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
         (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
         _ => return Err(manifest.of_another_corpus()),
     };
-    let expected = IndexedFile::all_in(manifest, indexed)?;
+    let has_other_flags = *selection != indexed.selection;
+    // The usual case needs neither the listing nor the samples in memory.
+    if !has_other_flags && !manifest.is_of_an_earlier_version() {
+        match listing::is_unchanged(source, indexed, &meter) {
+            Ok(true) => return Ok(Vec::new()),
+            Err(error) if error.is_transient() || error.is_denied() => return Err(error),
+            _ => {}
+        }
+    }
+    let mut expected = IndexedFile::all_in(manifest, indexed)?;
+    let other_flags = has_other_flags.then(|| OtherFlags::new(selection, manifest, indexed)).transpose()?;
+    if let Some(flags) = &other_flags {
+        flags.check_names(&mut expected)?;
+    }
     let Survey { mut own, new } =
-        Survey::of(source, indexed, |file| expected.contains_key(&file.path), &meter)?;
+        Survey::of(source, selection, indexed, |file| expected.contains_key(&file.path), &meter)?;
+    if let Some(flags) = &other_flags {
+        flags.check_the_rest(source, &new, &expected, &meter)?;
+    }
     add_unlisted(&mut own, location, &expected);
     compare_listing(source, &own, &expected)?;
     if let (Strays::Refuse, Some(stray)) = (strays, new.first()) {

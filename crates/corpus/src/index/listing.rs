@@ -34,7 +34,7 @@ pub struct Listing {
 }
 
 /// Tells data from the other files, by each one's name alone.
-struct Sieve<'a> {
+pub struct Sieve<'a> {
     selection: &'a Selection,
     exclude: Filter,
     train_on: Filter,
@@ -49,6 +49,12 @@ impl<'a> Sieve<'a> {
         Ok(Self { selection, exclude, train_on, skips_metadata: false, ending: Vec::new() })
     }
 
+    /// For a corpus whose kind is known from its manifest.
+    pub fn for_indexed(selection: &'a Selection, indexed: &Files) -> Result<Self, CorpusError> {
+        let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
+        Ok(Self { skips_metadata, ending, ..Self::new(selection)? })
+    }
+
     fn is_marked(&self, path: &[u8], among_rows: bool) -> bool {
         marks(path, among_rows).any(|mark| !self.train_on.names(mark))
     }
@@ -58,7 +64,12 @@ impl<'a> Sieve<'a> {
         Record::at_or_under(path).is_some() && self.exclude.matches(path)
     }
 
-    fn is_data(&self, file: &File) -> bool {
+    pub fn excludes(&self, path: &[u8]) -> bool {
+        self.exclude.matches(path)
+    }
+
+    /// Of a file that the listing has let through.
+    pub fn is_data(&self, file: &File) -> bool {
         !self.is_excluded(&file.path) && !self.is_marked(&file.path, self.skips_metadata)
     }
 
@@ -144,16 +155,17 @@ impl Survey {
     /// Refuses nothing that a [`Listing`] would, since the manifest has settled which files count.
     pub fn of(
         source: &dyn Source,
+        selection: &Selection,
         indexed: &Files,
         is_own: impl Fn(&File) -> bool,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let sieve = Sieve { skips_metadata: indexed.skips_metadata, ..Sieve::new(&indexed.selection)? };
+        let sieve = Sieve::for_indexed(selection, indexed)?;
         let mut own = sieve.list_sorted(source, meter)?;
         let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
         if !new.is_empty() {
             // The corpus's own records may leave them out, as those of an earlier save.
-            match Listing::among(own.clone(), Sieve::new(&indexed.selection)?, source, meter) {
+            match Listing::among(own.clone(), Sieve::new(selection)?, source, meter) {
                 Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) => {}
@@ -170,9 +182,7 @@ pub fn is_unchanged(
     indexed: &Files,
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
-    let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
-    let (sieve, sum) =
-        (Sieve { skips_metadata, ending, ..Sieve::new(&indexed.selection)? }, Mutex::new(0u128));
+    let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
     let is_in_question = AtomicBool::new(false);
     sieve.list(source, meter, &|file| {

@@ -8,8 +8,10 @@ mod held_out;
 mod indexed_file;
 mod listing;
 mod options;
+mod other_flags;
 mod ranking;
 mod records;
+mod recover;
 mod synthetic;
 mod validation;
 
@@ -20,15 +22,15 @@ use std::{
 
 pub use given::{Strays, check_files};
 pub use options::IndexOptions;
+pub use recover::index_the_oldest;
 use reshuffle_folder::refuse_planted;
 
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     error::shown,
-    key::printable,
     manifest::{Origin, beside},
     progress::ProgressMeter,
-    source::{self, Storage},
+    source::{self, Patience, Storage},
 };
 
 /// Returns the manifest of `location`, making it at `manifest_path` if there is none.
@@ -44,11 +46,7 @@ pub fn index(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let manifest = open_or_make(location, manifest_path, options, progress)?;
-    if let Origin::Files(files) = manifest.origin() {
-        for notice in &files.findings.notices {
-            tracing::warn!("{}", printable(notice.as_bytes()));
-        }
-    }
+    manifest.warn_of_what_it_leaves_out();
     Ok(manifest)
 }
 
@@ -61,9 +59,9 @@ pub fn remake(
     is_wanted: impl Fn(&Manifest) -> bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Option<Manifest>, CorpusError> {
-    let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
+    let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
     let options =
-        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), staging: None };
+        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
     location.refuse_path_inside("manifest", manifest_path)?;
     refuse_planted(manifest_path).map_err(&failed)?;
@@ -138,7 +136,7 @@ fn open_or_make(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let storage = source::connect(location)?;
+    let storage = source::connect(location, Patience::Waits)?;
     options.check(location)?;
     let meter = ProgressMeter::new(progress);
     let is_current =
@@ -152,7 +150,8 @@ fn open_or_make(
             return Ok(manifest);
         }
         if manifest.is_of_an_earlier_version() && options.has_begun {
-            return check_files(location, &manifest, Strays::Refuse, true, progress).map(|_| manifest);
+            return check_files(location, &options.selection, &manifest, Strays::Refuse, true, progress)
+                .map(|_| manifest);
         }
     }
 

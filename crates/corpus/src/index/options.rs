@@ -1,6 +1,6 @@
 //! What the caller asks of indexing.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use crate::{CorpusError, Format, Location, Selection};
 
@@ -12,6 +12,8 @@ pub struct IndexOptions {
     /// earlier version stands.
     pub has_begun: bool,
     pub selection: Selection,
+    /// Files that came after the job began, by their paths.
+    pub left_out: BTreeSet<Vec<u8>>,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
     pub staging: Option<PathBuf>,
 }

@@ -3,6 +3,7 @@
 mod earlier;
 mod format;
 mod read;
+mod shared;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -11,4 +12,5 @@ pub(crate) use format::{
     Entry, FIRST_VERSION, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION,
 };
 pub use read::Manifest;
+pub use shared::SharedManifest;
 pub(crate) use write::{Draft, beside};

@@ -15,7 +15,11 @@ use super::format::{
     VERSION, slot_offset, slot_seed,
 };
 use crate::{
-    CorpusError, Selection, error::shown, key::evenly_spaced, seal::unseal, source::open_without_blocking,
+    CorpusError, Selection,
+    error::shown,
+    key::{evenly_spaced, printable},
+    seal::unseal,
+    source::open_without_blocking,
 };
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
@@ -70,6 +74,18 @@ impl Manifest {
     /// corpus makes the same job, and other settings make another.
     pub fn digest(&self) -> [u8; 32] {
         self.0.summary.digest
+    }
+
+    pub fn selection(&self) -> Selection {
+        self.origin().selection()
+    }
+
+    pub fn warn_of_what_it_leaves_out(&self) {
+        if let Origin::Files(files) = self.origin() {
+            for notice in &files.findings.notices {
+                tracing::warn!("{}", printable(notice.as_bytes()));
+            }
+        }
     }
 
     /// Refuses a manifest that was made under other settings, since it would list other samples.

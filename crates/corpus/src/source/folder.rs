@@ -9,6 +9,7 @@ use std::{
         fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rayon::prelude::*;
@@ -182,6 +183,13 @@ impl Source for Folder {
             // Afterwards, since a write in place may come at any time.
             Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
         }
+    }
+
+    /// The change time, since a copy or a move may keep the time of modification.
+    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError> {
+        let path = self.full_path(path);
+        let metadata = fs::metadata(&path).map_err(|cause| CorpusError::reading(&path, cause))?;
+        Ok(UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32))
     }
 
     fn name(&self, path: &[u8]) -> String {

@@ -1,6 +1,6 @@
 //! What every kind of storage offers.
 
-use std::ops::Range;
+use std::{ops::Range, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,15 @@ impl File {
     }
 }
 
+/// What a call does while a store throttles it, or is down.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Patience {
+    /// Blocks until the store is back.
+    Waits,
+    /// Fails within half a minute, so that a node can say what its job waits for, and call again.
+    Reports,
+}
+
 pub trait Source: Send + Sync {
     fn location(&self) -> &Location;
 
@@ -51,6 +60,9 @@ pub trait Source: Send + Sync {
     /// Fills all of `into`, or says how the file has changed. Returns whether the bytes are known to be of the
     /// version that was listed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError>;
+
+    /// When the file came here or last changed, by the storage's clock.
+    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError>;
 
     /// The file's full path or URL, for a message.
     fn name(&self, path: &[u8]) -> String;

@@ -5,7 +5,8 @@ mod interface;
 mod objects;
 
 pub use folder::open_without_blocking;
-pub use interface::{File, Part, Source, Stamp};
+pub use interface::{File, Part, Patience, Source, Stamp};
+pub use objects::LoneObject;
 
 use crate::{CorpusError, Location, Synthetic};
 
@@ -15,10 +16,10 @@ pub enum Storage<'a> {
     Synthetic(&'a Synthetic),
 }
 
-pub fn connect(location: &Location) -> Result<Storage<'_>, CorpusError> {
+pub fn connect(location: &Location, patience: Patience) -> Result<Storage<'_>, CorpusError> {
     Ok(match location {
         Location::Folder(path) => Storage::Files(Box::new(folder::Folder::new(path)?)),
-        Location::Objects(url) => Storage::Files(Box::new(objects::Objects::new(url)?)),
+        Location::Objects(url) => Storage::Files(Box::new(objects::Objects::new(url, patience)?)),
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
     })
 }

@@ -12,7 +12,7 @@ use crate::{
     manifest::{Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{self, File, Source, Stamp, Storage},
+    source::{self, File, Patience, Source, Stamp, Storage},
 };
 
 /// Completes the staging folder, so that a sender can start. It reads nothing that is staged already, so an
@@ -21,9 +21,11 @@ pub fn stage(
     location: &Location,
     manifest: &Manifest,
     folder: &Path,
+    patience: Patience,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
-    let (Storage::Files(source), Origin::Files(files)) = (source::connect(location)?, manifest.origin())
+    let (Storage::Files(source), Origin::Files(files)) =
+        (source::connect(location, patience)?, manifest.origin())
     else {
         return Ok(());
     };

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex};
 
-use reshuffle_corpus::{IndexOptions, IndexProgress, IndexStage, Manifest, stage};
+use reshuffle_corpus::{IndexOptions, IndexProgress, IndexStage, Manifest, Patience, stage};
 
 use crate::support::*;
 
@@ -19,8 +19,10 @@ fn staging_as_it_indexes(corpus: &Fixture) -> IndexOptions {
 /// Completes the staging folder, and returns how many files that had to read.
 fn files_staged(corpus: &Fixture, manifest: &Manifest) -> u64 {
     let last = Mutex::new(IndexProgress::default());
-    stage(&corpus.location, manifest, &corpus.staging_path(), &|progress| *last.lock().unwrap() = progress)
-        .unwrap();
+    stage(&corpus.location, manifest, &corpus.staging_path(), Patience::Reports, &|progress| {
+        *last.lock().unwrap() = progress
+    })
+    .unwrap();
     let last = last.into_inner().unwrap();
     assert!(last.files == 0 || (last.stage, last.bytes) == (IndexStage::Staging, last.total_bytes));
     last.files
@@ -116,7 +118,10 @@ fn a_job_on_an_earlier_corpus_leaves_the_copies_of_the_present_one_alone() {
         let manifest = corpus.index_with(&staging_as_it_indexes(&corpus)).0.unwrap();
 
         assert_refused(read(&*old_job, &label), &[corpus.name("0.jsonl")]);
-        assert!(stage(&corpus.location, &old_manifest, &corpus.staging_path(), &|_| ()).is_err());
+        assert!(
+            stage(&corpus.location, &old_manifest, &corpus.staging_path(), Patience::Reports, &|_| ())
+                .is_err()
+        );
         assert_eq!((copies(&corpus).len(), files_staged(&corpus, &manifest)), (2, 0));
     });
 }

@@ -2,7 +2,6 @@
 
 use std::{
     env,
-    error::Error,
     panic::AssertUnwindSafe,
     process,
     str::FromStr,
@@ -15,17 +14,21 @@ use object_store::{
     BackoffConfig, ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    client::{HttpConnector, ReqwestConnector},
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
     http::HttpBuilder,
     list::PaginatedListStore,
 };
 use tokio::runtime::{Builder, Runtime};
 
-use super::truncation::Truncation;
+use super::{
+    create_only::CreateOnly,
+    login::{AmazonLogin, GoogleLogin, Login},
+    redact::without_values,
+    throttle::Throttled,
+    truncation::Truncation,
+};
 use crate::{ObjectUrl, object_url::Store};
-
-/// A shorter value, such as `true`, may be part of any sentence.
-const SHORTEST_SECRET_BYTES: usize = 8;
 
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -52,12 +55,18 @@ pub struct Client {
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
     pub truncation: Truncation,
+    /// Absent if the credentials are fixed, or are left to object_store.
+    pub login: Option<Arc<dyn Login>>,
 }
 
 impl Client {
-    fn of_cloud(store: impl ObjectStore + PaginatedListStore, truncation: Truncation) -> Self {
+    fn of_cloud(
+        store: impl ObjectStore + PaginatedListStore,
+        truncation: Truncation,
+        login: Option<Arc<dyn Login>>,
+    ) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store), truncation }
+        Self { objects: store.clone(), pages: Some(store), truncation, login }
     }
 }
 
@@ -81,59 +90,90 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
+            let (builder, login) = with_amazon_login(builder)?;
             builder
-                .with_http_connector(truncation.clone())
+                .with_http_connector(Throttled(truncation.clone()))
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation))
+                .map(|store| Client::of_cloud(store, truncation, login))
         }
         Store::Google => {
             let (settings, options) = settings("GOOGLE_", |key| *key == GoogleConfigKey::BaseUrl, options)?;
             let builder = GoogleCloudStorageBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
+            let (builder, login) = with_google_login(builder);
             builder
-                .with_http_connector(truncation.clone())
+                .with_http_connector(Throttled(truncation.clone()))
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation))
+                .map(|store| Client::of_cloud(store, truncation, login))
         }
         Store::Azure => {
             let (settings, options) = settings("AZURE_", |key| *key == AzureConfigKey::Endpoint, options)?;
             let builder = MicrosoftAzureBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_container_name(&url.bucket).build().map(|store| Client::of_cloud(store, truncation))
+            builder
+                .with_http_connector(Throttled(ReqwestConnector::default()))
+                .with_container_name(&url.bucket)
+                .build()
+                .map(|store| Client::of_cloud(store, truncation, None))
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
             let builder =
                 HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
-            builder.build().map(|store| Client { objects: Arc::new(store), pages: None, truncation })
+            builder
+                .with_http_connector(Throttled(CreateOnly(ReqwestConnector::default())))
+                .build()
+                .map(|store| Client { objects: Arc::new(store), pages: None, truncation, login: None })
         }
     };
     client.map_err(|error| without_values(&error))
 }
 
-/// object_store quotes a setting that it cannot use, and serde a part of it.
-fn without_values(error: &(dyn Error + 'static)) -> String {
-    let mut chain = std::iter::successors(Some(error), |&error| error.source());
-    if let Some(json) = chain.find_map(|error| error.downcast_ref::<serde_json::Error>()) {
-        let (line, column) = (json.line(), json.column());
-        return format!(
-            "the account's key is not the JSON that is expected, at line {line}, column {column}"
-        );
+type WithLogin<Builder> = (Builder, Option<Arc<dyn Login>>);
+
+/// With keys in the environment, or for a public bucket, no profile has a say.
+fn with_amazon_login(mut builder: AmazonS3Builder) -> Result<WithLogin<AmazonS3Builder>, String> {
+    use AmazonS3ConfigKey::{
+        AccessKeyId, Endpoint, MetadataEndpoint, Region, S3Endpoint, SecretAccessKey, SkipSignature,
+    };
+    let setting = |key| builder.get_config_value(&key);
+    let is_off =
+        |text: String| ["0", "false", "off", "no", "n"].contains(&text.to_ascii_lowercase().as_str());
+    if setting(AccessKeyId).or(setting(SecretAccessKey)).is_some()
+        || !setting(SkipSignature).is_none_or(is_off)
+    {
+        return Ok((builder, None));
     }
-    let mut text = error.to_string();
-    for (name, value) in env::vars_os() {
-        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
-        let is_setting = ["AWS_", "GOOGLE_", "AZURE_"].iter().any(|prefix| name.starts_with(prefix));
-        if is_setting && value.len() >= SHORTEST_SECRET_BYTES {
-            let escaped = value.escape_debug().to_string();
-            text = text.replace(&*value, &format!("${name}")).replace(&escaped, &format!("${name}"));
+    // The services of containers and instances speak plain HTTP.
+    let http = Throttled(ReqwestConnector::default()).connect(&ClientOptions::new().with_allow_http(true));
+    let http = http.map_err(|error| without_values(&error))?;
+    let login = Arc::new(block_on(AmazonLogin::new(http, setting(Region), setting(MetadataEndpoint))));
+    if setting(Endpoint).or(setting(S3Endpoint)).is_none()
+        && let Some(url) = block_on(login.endpoint())
+    {
+        if !is_plain_url(&url) {
+            return Err("the profile's endpoint_url is not of the form https://host:port".into());
         }
+        builder = builder.with_allow_http(url.starts_with("http://")).with_endpoint(url);
     }
-    text
+    Ok((builder.with_region(login.region()).with_credentials(login.clone()), Some(login)))
+}
+
+/// object_store has variables of its own for an account, which come first.
+fn with_google_login(builder: GoogleCloudStorageBuilder) -> WithLogin<GoogleCloudStorageBuilder> {
+    use GoogleConfigKey::{BearerToken, ServiceAccount, ServiceAccountKey};
+    if [BearerToken, ServiceAccount, ServiceAccountKey]
+        .iter()
+        .any(|key| builder.get_config_value(key).is_some())
+    {
+        return (builder, None);
+    }
+    let login = Arc::new(GoogleLogin::default());
+    (builder.with_credentials(login.clone()), Some(login))
 }
 
 /// The settings in the variables that start with `prefix`, and `options` as their endpoint needs them.

@@ -6,15 +6,16 @@ use std::error::Error;
 
 use object_store::client::HttpError;
 
+use super::login::LoginError;
 use crate::{CorpusError, error::DENIED, key::printable, object_url::Store};
 
-/// Parts of the URLs at which the three clouds' machines hand out credentials.
-const METADATA_SERVICES: [&str; 3] = ["/latest/api/token", "/computeMetadata/", "/metadata/identity/"];
+/// A part of the URL at which Azure's machines hand out credentials.
+const AZURE_METADATA_SERVICE: &str = "/metadata/identity/";
 
 fn credentials_remedy(store: Store) -> &'static str {
     match store {
         Store::S3 => {
-            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to keys that may list and read it, or \
+            "set AWS_PROFILE, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, to keys that may list and read it, or \
              AWS_SKIP_SIGNATURE=true for a public bucket"
         }
         Store::Google => {
@@ -40,13 +41,15 @@ pub fn settings_remedy(store: Store) -> &'static str {
 
 /// What went wrong at the bottom of an error's chain.
 pub struct Failure {
-    /// `None` if no reply came.
+    /// `None` if no reply came from the store.
     pub status: Option<u16>,
-    cause: String,
+    pub cause: String,
+    /// object_store does not ask again if a listing breaks off, or the text of an error, whose status is then lost.
+    pub is_cut_short: bool,
     is_network: bool,
     is_bad_key: bool,
-    /// With no keys set, object_store asks the machine's metadata service for some.
-    is_about_credentials: bool,
+    /// Why the request had no credentials, and so was never made.
+    login: Option<LoginError>,
 }
 
 impl From<object_store::Error> for Failure {
@@ -63,30 +66,62 @@ impl From<object_store::Error> for Failure {
             // A URL's query may hold a signature.
             (None, _) => root.split('?').next().unwrap_or_default().into(),
         };
+        let status: Option<u16> = status_line.and_then(|line| line.get(..3)?.parse().ok());
+        let is_of_azures_login = chain.iter().any(|error| error.to_string().contains(AZURE_METADATA_SERVICE));
+        let passing = status.filter(|&it| it == 429 || it >= 500).and_then(|it| it.try_into().ok());
+        let login = chain.iter().find_map(|error| error.downcast_ref::<LoginError>()).cloned();
+        let login =
+            login.or(is_of_azures_login.then(|| passing.map_or(LoginError::NotFound, LoginError::Status)));
         Self {
-            status: status_line.and_then(|line| line.get(..3)?.parse().ok()),
-            cause: printable(cause.as_bytes()),
+            status: status.filter(|_| login.is_none()),
+            cause: printable(login.as_ref().map_or(cause, LoginError::to_string).as_bytes()),
+            is_cut_short: error.to_string().contains("response body"),
             is_network: chain.iter().any(|error| error.is::<HttpError>()),
             is_bad_key: matches!(error, object_store::Error::InvalidPath { .. }),
-            is_about_credentials: chain
-                .iter()
-                .any(|error| METADATA_SERVICES.iter().any(|url| error.to_string().contains(url))),
+            login,
         }
     }
 }
 
 impl Failure {
+    pub fn is_throttling(&self) -> bool {
+        matches!(self.any_status(), Some(429 | 503))
+    }
+
+    /// Whether a store that has worked would give this while it, or the service for its credentials, is down.
+    pub fn is_outage(&self) -> bool {
+        matches!(self.any_status(), Some(408 | 500 | 502..))
+            || matches!(self.login, Some(LoginError::NoAnswer | LoginError::NotFound))
+            || self.is_network && !self.is_cut_short
+    }
+
+    fn any_status(&self) -> Option<u16> {
+        if let Some(LoginError::Status(status)) = self.login { Some(status.as_u16()) } else { self.status }
+    }
+
+    pub fn about_a_write(self, name: String, store: Store) -> CorpusError {
+        match self.status {
+            None | Some(408 | 429 | 500 | 502..) => self.about(name, store),
+            Some(_) => CorpusError::unusable(
+                name,
+                format!("cannot be written: {}", self.cause),
+                "run `reshuffle index --manifest URL` with credentials that may write there, or upload a manifest yourself",
+            ),
+        }
+    }
+
     /// For failures that do not mean that the object has changed.
     pub fn about(self, name: String, store: Store) -> CorpusError {
-        let Self { status, cause, .. } = self;
+        let (status, cause) = (self.any_status(), self.cause);
         match status {
-            _ if self.is_about_credentials => {
-                CorpusError::unusable(name, "cannot be read: found no credentials", credentials_remedy(store))
+            Some(408 | 429 | 500..) => CorpusError::Unavailable { name, cause },
+            _ if matches!(self.login, Some(LoginError::NoAnswer)) => CorpusError::Unavailable { name, cause },
+            _ if self.login.is_some() => {
+                CorpusError::unusable(name, format!("cannot be read: {cause}"), credentials_remedy(store))
             }
-            Some(401 | 403) => {
+            _ if matches!(status, Some(401 | 403)) || cause.contains("(ExpiredToken)") => {
                 CorpusError::unusable(name, format!("{DENIED} {cause}"), credentials_remedy(store))
             }
-            Some(408 | 429 | 500..) => CorpusError::Unavailable { name, cause },
             None if self.is_network => CorpusError::Unavailable { name, cause },
             None if self.is_bad_key => CorpusError::unusable(
                 name,

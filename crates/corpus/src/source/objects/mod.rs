@@ -1,10 +1,16 @@
 //! A corpus in an object store or on a web server, through `object_store`.
 
 mod client;
+mod create_only;
 mod failure;
-
+mod login;
+mod lone_object;
+mod redact;
 mod requests;
+mod retry;
 mod source;
+mod throttle;
 mod truncation;
 
+pub use lone_object::LoneObject;
 pub use source::Objects;

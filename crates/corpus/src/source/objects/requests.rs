@@ -2,10 +2,7 @@
 
 use std::{
     pin::pin,
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -29,7 +26,6 @@ pub struct RequestLimiter {
     /// Apart from `reads`, so that a second try never queues behind first ones.
     hedges: Semaphore,
     latencies: Mutex<Latencies>,
-    served: AtomicU64,
 }
 
 #[derive(Default)]
@@ -44,17 +40,12 @@ impl RequestLimiter {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let max_reads = (descriptors / 4).clamp(1, MAX_READS) as usize;
         let (reads, hedges) = (Semaphore::new(max_reads), Semaphore::new(max_reads / READS_PER_HEDGE));
-        Self { max_reads, reads, hedges, latencies: Mutex::default(), served: 0.into() }
+        Self { max_reads, reads, hedges, latencies: Mutex::default() }
     }
 
     /// Waits until another read may start. Hold the permit until the reply has been read to its end.
     pub async fn permit(&self) -> SemaphorePermit<'_> {
         self.reads.acquire().await.expect("it is never closed")
-    }
-
-    /// How many requests have succeeded.
-    pub fn served(&self) -> u64 {
-        self.served.load(Ordering::Relaxed)
     }
 
     /// Asks again if the answer is late, and takes whichever comes first. Among the thousands of requests of an
@@ -70,7 +61,6 @@ impl RequestLimiter {
         let (second, third) = (pin!(again(1)), pin!(again(2)));
         let hedges = select(second, third).map(|either| either.factor_first().0);
         let answer = select(pin!(ask()), hedges).await.factor_first().0?;
-        self.served.fetch_add(1, Ordering::Relaxed);
         self.latencies.lock().unwrap().add(began.elapsed());
         Ok(answer)
     }

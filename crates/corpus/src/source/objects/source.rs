@@ -1,6 +1,6 @@
 //! Lists objects and reads ranges of them, the same way in every kind of store.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, time::SystemTime};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
@@ -13,6 +13,7 @@ use super::{
     client::{self, Client, block_on},
     failure::{Failure, settings_remedy},
     requests::RequestLimiter,
+    retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE, Retrier},
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
@@ -20,7 +21,7 @@ use crate::{
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{File, Part, Reads, RemoteSource, Source, Stamp},
+    source::interface::{File, Part, Patience, Reads, RemoteSource, Source, Stamp},
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -29,8 +30,6 @@ const LARGE_READS: usize = 32;
 const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
-const CUT_SHORT_ATTEMPTS: u32 = 3;
-const CUT_SHORT_PAUSE: Duration = Duration::from_millis(100);
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
 
@@ -40,8 +39,9 @@ type Found<'a> = &'a (dyn Fn(File) + Sync);
 pub struct Objects {
     location: Location,
     store: Store,
-    client: Client,
+    pub(super) client: Client,
     requests: Arc<RequestLimiter>,
+    pub(super) retrier: Arc<Retrier>,
     /// `s3://bucket/`
     url: String,
     /// Keys are relative to this. Empty, or ends in a slash.
@@ -51,7 +51,7 @@ pub struct Objects {
 }
 
 impl Objects {
-    pub fn new(url: &ObjectUrl) -> Result<Self, CorpusError> {
+    pub fn new(url: &ObjectUrl, patience: Patience) -> Result<Self, CorpusError> {
         let (location, store, requests) =
             (Location::Objects(url.clone()), url.store, Arc::new(RequestLimiter::new()));
         let client = client::connect(url, requests.max_reads).map_err(|cause| {
@@ -62,10 +62,20 @@ impl Objects {
             )
         })?;
         let (root, only) = url.root_and_files();
-        Ok(Self { location, store, client, requests, url: url.base(), root, only: only.map(Arc::from) })
+        let retrier = Arc::new(Retrier::new(url.to_string(), patience, client.login.clone()));
+        Ok(Self {
+            location,
+            store,
+            client,
+            requests,
+            retrier,
+            url: url.base(),
+            root,
+            only: only.map(Arc::from),
+        })
     }
 
-    fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
+    pub(super) fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
         let is_named = |text: &&str| {
             self.only
                 .as_ref()
@@ -90,8 +100,9 @@ impl Objects {
         Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
     }
 
-    async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
-        match self.client.objects.head(&self.object(path)?).await.map_err(Failure::from) {
+    pub(super) async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
+        let object = self.object(path)?;
+        match self.retrier.ask(|| self.client.objects.head(&object)).await {
             Ok(meta) => Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
@@ -121,9 +132,8 @@ impl Objects {
         let (prefix, mut options) =
             (Some(&self.root[..]).filter(|root| !root.is_empty()), PaginatedListOptions::default());
         loop {
-            let page = again_if_cut_short(|| pages.list_paginated(prefix, options.clone())).await;
-            let page =
-                page.map_err(|error| Failure::from(error).about(self.location.to_string(), self.store))?;
+            let page = self.retrier.ask(|| pages.list_paginated(prefix, options.clone())).await;
+            let page = page.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
             self.report(page.result.objects, filter, found).await?;
             options.page_token = page.page_token.filter(|token| !token.is_empty());
             if options.page_token.is_none() && self.client.truncation.is_last_page_cut() {
@@ -140,7 +150,7 @@ impl Objects {
 
     /// Goes one folder at a time, since most WebDAV servers refuse to list a whole tree.
     async fn list_webdav(&self, filter: &Filter, found: Found<'_>) -> Result<(), CorpusError> {
-        let failed = |error| match Failure::from(error) {
+        let failed = |failure| match failure {
             Failure { status: Some(200 | 400 | 403 | 405 | 501), .. } => CorpusError::unusable(
                 self.location.to_string(),
                 "cannot be listed, which takes a server with WebDAV",
@@ -148,9 +158,12 @@ impl Objects {
             ),
             failure => failure.about(self.location.to_string(), self.store),
         };
-        let mut folders = vec![Path::parse(&self.root).map_err(|error| failed(error.into()))?];
+        let mut folders =
+            vec![Path::parse(&self.root).map_err(|error| failed(object_store::Error::from(error).into()))?];
         while let Some(folder) = folders.pop() {
-            let listing = again_if_cut_short(|| self.client.objects.list_with_delimiter(Some(&folder)))
+            let listing = self
+                .retrier
+                .ask(|| self.client.objects.list_with_delimiter(Some(&folder)))
                 .await
                 .map_err(failed)?;
             self.report(listing.objects, filter, found).await?;
@@ -199,29 +212,19 @@ impl Objects {
                 }
             }
         };
-        let about = |error| {
-            Failure::from(error).about(printable(format!("{}{folder}", self.url).as_bytes()), self.store)
+        let about = |failure: Failure| {
+            failure.about(printable(format!("{}{folder}", self.url).as_bytes()), self.store)
         };
-        match again_if_cut_short(first_log).await.map_err(about) {
+        match self.retrier.ask(first_log).await.map_err(about) {
             Err(error) if !error.is_transient() => Ok(None),
             found => found,
         }
     }
 
-    /// Asks again for as long as the store throttles this request while it serves others, since it is busy and not down.
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
-        loop {
-            let served = self.requests.served();
-            match self
-                .requests
-                .hedged(|| again_if_cut_short(|| self.client.objects.get_opts(object, options.clone())))
-                .await
-                .map_err(Failure::from)
-            {
-                Err(Failure { status: Some(429 | 503), .. }) if self.requests.served() > served => {}
-                reply => return reply,
-            }
-        }
+        self.retrier
+            .ask(|| self.requests.hedged(|| self.client.objects.get_opts(object, options.clone())))
+            .await
     }
 
     async fn read(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
@@ -255,14 +258,15 @@ impl Objects {
             }
             // object_store goes on with a reply that breaks off, but only if it has an ETag.
             let may_ask_again = reply.meta.e_tag.is_none() && attempt < CUT_SHORT_ATTEMPTS;
-            match fill(into, reply).await {
+            match fill(into, reply).await.map_err(Failure::from) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
                     let (name, cause) = (self.name(&file.path), "the reply had the wrong length".into());
                     return Err(CorpusError::Unavailable { name, cause });
                 }
                 Err(_) if may_ask_again => tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await,
-                Err(error) => return Err(failed(error.into())),
+                Err(failure) if failure.status.is_some() && self.retrier.waits_out(&failure).await => {}
+                Err(failure) => return Err(failed(failure)),
             }
             attempt += 1;
         }
@@ -283,22 +287,6 @@ async fn fill(mut into: &mut [u8], reply: GetResult) -> object_store::Result<boo
         place.copy_from_slice(&piece);
     }
     Ok(into.is_empty())
-}
-
-/// Asks again if a reply breaks off. object_store does not if a listing breaks off, or the text of an error, whose status is then lost.
-async fn again_if_cut_short<T, F>(ask: impl Fn() -> F) -> object_store::Result<T>
-where
-    F: Future<Output = object_store::Result<T>>,
-{
-    let mut attempt = 1;
-    loop {
-        match ask().await {
-            Err(error) if attempt < CUT_SHORT_ATTEMPTS && error.to_string().contains("response body") => {}
-            reply => return reply,
-        }
-        tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
-        attempt += 1;
-    }
 }
 
 impl RemoteSource for Objects {
@@ -368,6 +356,12 @@ impl Source for Objects {
     /// The read checks the version, if there is one.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
         block_on(self.read(file, offset, into)).map(|()| !file.stamp.version.is_empty())
+    }
+
+    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError> {
+        let object = self.object(path)?;
+        let meta = block_on(self.retrier.ask(|| self.client.objects.head(&object)));
+        Ok(meta.map_err(|failure| failure.about(self.name(path), self.store))?.last_modified.into())
     }
 
     fn name(&self, path: &[u8]) -> String {

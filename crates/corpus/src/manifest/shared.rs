@@ -1,0 +1,76 @@
+//! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
+
+use std::{fs, path::PathBuf};
+
+use reshuffle_folder::{create_anew, refuse_planted};
+
+use super::{Manifest, beside};
+use crate::{
+    CorpusError, Location, ObjectUrl, Selection, default_manifest_path, file_kind::marks,
+    progress::ProgressMeter, source::LoneObject,
+};
+
+#[derive(Clone, Debug)]
+pub struct SharedManifest(pub ObjectUrl);
+
+impl SharedManifest {
+    /// `None` if nobody has written it yet.
+    pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
+        let (object, path) = (LoneObject::new(&self.0)?, self.path_of_copy());
+        let (unfinished, failed) = (beside(&path, ".unfinished"), CorpusError::writing(&path));
+        refuse_planted(&path).map_err(&failed)?;
+        let _lock = ProgressMeter::new(&|_| {}).lock(&beside(&path, ".lock")).map_err(&failed)?;
+        let file = create_anew(&unfinished, 0o600).map_err(&failed)?;
+        let fetch = || {
+            if !object.download(&file, &unfinished)? {
+                return Ok(None);
+            }
+            Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
+            file.sync_all().and_then(|()| fs::rename(&unfinished, &path)).map_err(&failed)?;
+            Manifest::open(&path).map(Some)
+        };
+        let fetched = fetch();
+        _ = fs::remove_file(&unfinished);
+        fetched
+    }
+
+    /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
+    pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
+        LoneObject::new(&self.0)?.create(manifest.path())?;
+        self.fetch()?
+            .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
+    }
+
+    /// Refuses a URL at which the manifest would become a sample.
+    pub fn refuse_inside(&self, corpus: &Location) -> Result<(), CorpusError> {
+        let Location::Objects(corpus) = corpus else { return Ok(()) };
+        let (root, named_files) = corpus.root_and_files();
+        let inner = self.0.path().strip_prefix(&root).filter(|_| corpus.base() == self.0.base());
+        if named_files.is_none() && inner.is_some_and(|path| marks(path.as_bytes(), false).next().is_none()) {
+            return Err(
+                self.unusable("would lie inside the corpus", "keep it outside, or start its name with a dot")
+            );
+        }
+        Ok(())
+    }
+
+    fn path_of_copy(&self) -> PathBuf {
+        beside(&default_manifest_path(&Location::Objects(self.0.clone()), &Selection::default()), ".fetched")
+    }
+
+    fn unreadable(&self, error: &CorpusError) -> CorpusError {
+        match error {
+            CorpusError::OtherVersion { .. } => {
+                self.unusable("is of a later version of reshuffle", "install that version")
+            }
+            _ => self.unusable(
+                "is damaged, or is not a manifest",
+                "put the job's manifest back, or give another URL",
+            ),
+        }
+    }
+
+    fn unusable(&self, problem: &str, remedy: &'static str) -> CorpusError {
+        CorpusError::unusable(format!("manifest {}", self.0), problem, remedy)
+    }
+}

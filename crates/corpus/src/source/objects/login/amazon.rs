@@ -1,0 +1,171 @@
+//! Keys from Amazon's chain: profiles, `credential_process`, SSO, web identity, and container and instance roles.
+
+use std::{
+    error::Error,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use async_trait::async_trait;
+use aws_config::{
+    BehaviorVersion, Region, default_provider::credentials::DefaultCredentialsChain, imds,
+    meta::region::ProvideRegion, profile::ProfileFileRegionProvider, provider_config::ProviderConfig,
+};
+use aws_credential_types::provider::{ProvideCredentials, error::CredentialsError};
+use aws_types::service_config::ServiceConfigKey;
+use object_store::{CredentialProvider, aws::AwsCredential, client::HttpClient};
+use tokio::sync::Mutex;
+use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
+
+use super::{ANSWER_WITHIN, Login, LoginError, amazon_http::AmazonHttp};
+
+const DEFAULT_REGION: Region = Region::from_static("us-east-1");
+/// Keys are renewed this long before they lapse, or at half of their life if that is later.
+const MARGIN: Duration = Duration::from_secs(300);
+/// Keys that name no end may lie in a file that is rewritten.
+const REREAD_EVERY: Duration = Duration::from_secs(300);
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// After a renewal has failed, while the old keys last.
+const RENEW_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub struct AmazonLogin {
+    http: HttpClient,
+    region: Region,
+    metadata_endpoint: Option<String>,
+    held: Mutex<Option<Held>>,
+}
+
+#[derive(Debug)]
+struct Held {
+    keys: Result<Keys, LoginError>,
+    loaded_at: Instant,
+    renew_at: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct Keys {
+    credential: Arc<AwsCredential>,
+    lapses_at: Option<SystemTime>,
+}
+
+impl Keys {
+    fn time_left(&self) -> Option<Duration> {
+        self.lapses_at.map(|at| at.duration_since(SystemTime::now()).unwrap_or_default())
+    }
+}
+
+impl AmazonLogin {
+    /// With no `region`, it is the profile's. This reads files, and makes no request.
+    pub async fn new(http: HttpClient, region: Option<String>, metadata_endpoint: Option<String>) -> Self {
+        let region = match region {
+            Some(region) => Region::new(region),
+            None => quietly(ProfileFileRegionProvider::new().region()).await.unwrap_or(DEFAULT_REGION),
+        };
+        Self { http, region, metadata_endpoint, held: None.into() }
+    }
+
+    pub fn region(&self) -> &str {
+        self.region.as_ref()
+    }
+
+    /// The profile's `endpoint_url` for S3.
+    pub async fn endpoint(&self) -> Option<String> {
+        let loader =
+            aws_config::defaults(BehaviorVersion::latest()).no_credentials().region(self.region.clone());
+        let config = quietly(loader.http_client(AmazonHttp::new(self.http.clone())).load()).await;
+        let key =
+            ServiceConfigKey::builder().service_id("S3").env("AWS_ENDPOINT_URL").profile("endpoint_url");
+        let of_s3 = config.service_config()?.load_config(key.build().ok()?);
+        of_s3.or(config.endpoint_url().map(String::from)).filter(|url| !url.is_empty())
+    }
+
+    /// The chain is made anew each time, since it reads its files only once.
+    async fn load(&self) -> Result<Keys, LoginError> {
+        let http = AmazonHttp::new(self.http.clone());
+        let config = ProviderConfig::without_region()
+            .with_http_client(http.clone())
+            .with_behavior_version(Some(BehaviorVersion::latest()));
+        let mut metadata = imds::Client::builder().configure(&config);
+        if let Some(url) = &self.metadata_endpoint {
+            metadata = metadata
+                .endpoint(url)
+                .map_err(|_| LoginError::BadSettings("AWS_METADATA_ENDPOINT is no URL".into()))?;
+        }
+        let chain = DefaultCredentialsChain::builder().configure(config).region(self.region.clone());
+        let chain = chain.imds_client(metadata.build()).build().await;
+        let found = tokio::time::timeout(ANSWER_WITHIN, chain.provide_credentials()).await;
+        let found =
+            found.map_err(|_| LoginError::NoAnswer)?.map_err(|error| match (error, http.last_failure()) {
+                (CredentialsError::CredentialsNotLoaded(_), _) => LoginError::NotFound,
+                (_, Some(failure)) => failure,
+                (error, None) => {
+                    let root = std::iter::successors(Some(&error as &dyn Error), |&it| it.source()).last();
+                    LoginError::BadSettings(root.unwrap_or(&error).to_string())
+                }
+            })?;
+        let credential = AwsCredential {
+            key_id: found.access_key_id().into(),
+            secret_key: found.secret_access_key().into(),
+            token: found.session_token().map(String::from),
+        };
+        // object_store panics on a value that cannot go into a request.
+        if credential.token.iter().chain([&credential.key_id]).any(|it| it.contains(char::is_control)) {
+            return Err(LoginError::BadSettings(
+                "the keys hold a line break or another control character".into(),
+            ));
+        }
+        Ok(Keys { credential: credential.into(), lapses_at: found.expiry() })
+    }
+
+    async fn renew(&self, old: Option<Keys>) -> Held {
+        let loaded_at = Instant::now();
+        let old = || {
+            old.and_then(|old| {
+                Some((old.time_left().unwrap_or(REREAD_EVERY), old)).filter(|it| !it.0.is_zero())
+            })
+        };
+        let (keys, interval) = match (quietly(self.load()).await, old()) {
+            (Ok(keys), _) => {
+                let interval =
+                    keys.time_left().map_or(REREAD_EVERY, |left| left.saturating_sub(MARGIN).max(left / 2));
+                (Ok(keys), interval)
+            }
+            (Err(error), Some((left, old))) => {
+                tracing::warn!("cannot renew the keys for S3 yet: {error}");
+                (Ok(old), left.min(RENEW_AGAIN_AFTER))
+            }
+            (Err(error), None) => (Err(error), MIN_INTERVAL),
+        };
+        Held { keys, loaded_at, renew_at: Instant::now() + interval.max(MIN_INTERVAL) }
+    }
+}
+
+/// The library's warnings quote whole replies.
+fn quietly<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    Box::pin(work).with_subscriber(NoSubscriber::new())
+}
+
+#[async_trait]
+impl CredentialProvider for AmazonLogin {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let mut held = self.held.lock().await;
+        let current = match &*held {
+            Some(current) if Instant::now() < current.renew_at => current,
+            stale => {
+                let renewed = self.renew(stale.as_ref().and_then(|it| it.keys.clone().ok())).await;
+                held.insert(renewed)
+            }
+        };
+        Ok(current.keys.clone()?.credential)
+    }
+}
+
+#[async_trait]
+impl Login for AmazonLogin {
+    async fn forget_if_older(&self, than: Instant) {
+        self.held.lock().await.take_if(|held| held.loaded_at < than && held.keys.is_ok());
+    }
+}

@@ -1,0 +1,71 @@
+//! One object that is no part of a corpus, and is written once: a manifest that machines share.
+
+use std::{fs, io::Write, os::unix::fs::FileExt, path::Path};
+
+use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart};
+
+use super::{Objects, client::block_on, failure::Failure};
+use crate::{
+    CorpusError, ObjectUrl,
+    source::{Patience, Source},
+};
+
+const PART_BYTES: usize = 16 << 20;
+const PARTS_AT_ONCE: usize = 2;
+/// A request must be sent before its reply counts as late. An upload in parts cannot be conditional.
+const MAX_REQUEST_BYTES: u64 = 32 << 20;
+
+pub struct LoneObject<'a> {
+    url: &'a ObjectUrl,
+    bucket: Objects,
+}
+
+impl<'a> LoneObject<'a> {
+    pub fn new(url: &'a ObjectUrl) -> Result<Self, CorpusError> {
+        Ok(Self { url, bucket: Objects::new(&url.of_bucket(), Patience::Waits)? })
+    }
+
+    /// Copies it into `file`, which lies at `path`. Returns whether it exists.
+    pub fn download(&self, mut file: &fs::File, path: &Path) -> Result<bool, CorpusError> {
+        let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(false) };
+        for offset in (0..object.stamp.bytes).step_by(PART_BYTES) {
+            let mut part = vec![0; PART_BYTES.min((object.stamp.bytes - offset) as usize)];
+            self.bucket.read_at(&object, offset, &mut part)?;
+            file.write_all(&part).map_err(CorpusError::writing(path))?;
+        }
+        Ok(true)
+    }
+
+    /// Does nothing if somebody else has made it first.
+    pub fn create(&self, from: &Path) -> Result<(), CorpusError> {
+        let (store, object) = (&self.bucket.client.objects, self.bucket.object(self.url.path().as_bytes())?);
+        let file = fs::File::open(from).map_err(|cause| CorpusError::reading(from, cause))?;
+        let size = file.metadata().map_err(|cause| CorpusError::reading(from, cause))?.len();
+        let read = |offset: u64, most: u64| {
+            let mut bytes = vec![0; most.min(size - offset) as usize];
+            let unreadable = |cause| object_store::Error::Generic { store: "file", source: Box::new(cause) };
+            file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(unreadable)
+        };
+        let upload = async || {
+            if size <= MAX_REQUEST_BYTES || self.url.store.is_web() {
+                // The client of a web server adds the condition itself.
+                let mode = if self.url.store.is_web() { PutMode::Overwrite } else { PutMode::Create };
+                return store
+                    .put_opts(&object, PutPayload::from(read(0, size)?), mode.into())
+                    .await
+                    .map(drop);
+            }
+            let mut parts =
+                WriteMultipart::new_with_chunk_size(store.put_multipart(&object).await?, PART_BYTES);
+            for offset in (0..size).step_by(PART_BYTES) {
+                parts.wait_for_capacity(PARTS_AT_ONCE).await?;
+                parts.put(read(offset, PART_BYTES as u64)?.into());
+            }
+            parts.finish().await.map(drop)
+        };
+        match block_on(self.bucket.retrier.ask(upload)) {
+            Ok(()) | Err(Failure { status: Some(304 | 409 | 412), .. }) => Ok(()),
+            Err(failure) => Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+        }
+    }
+}

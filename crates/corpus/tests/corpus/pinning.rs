@@ -1,0 +1,46 @@
+//! A job's manifest is shared through a store, or made again from a corpus that has grown.
+
+use std::{thread, time::Duration};
+
+use reshuffle_corpus::{Selection, SharedManifest, Strays, check_files, index, index_the_oldest};
+
+use crate::support::*;
+
+#[test]
+fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
+    in_s3(|corpus| {
+        corpus.put("b", "old");
+        corpus.put("d", "older");
+        let jobs = corpus.index().unwrap().digest();
+        // A store's times are whole seconds.
+        thread::sleep(Duration::from_millis(1100));
+        corpus.put("a", "new");
+        corpus.put("c", "newer");
+        let (path, all) = (corpus.manifest_path().with_extension("lost"), Selection::default());
+        let made = index_the_oldest(&corpus.location, &path, &all, 2, &|_| ()).unwrap();
+        assert_eq!(made.digest(), jobs);
+        let new = check_files(&corpus.location, &all, &made, Strays::Ignore, true, &|_| ()).unwrap();
+        assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
+    });
+}
+
+#[test]
+fn the_first_manifest_at_a_url_stays_and_a_large_one_goes_in_parts() {
+    in_s3(|corpus| {
+        let of = |samples: u32| {
+            let location = format!("synthetic:samples={samples},size=8").parse().unwrap();
+            let path = corpus.manifest_path().with_extension(samples.to_string());
+            index(&location, &path, &Default::default(), &|_| ()).unwrap()
+        };
+        let shared = SharedManifest("s3://bucket/job".parse().unwrap());
+        assert!(shared.fetch().unwrap().is_none());
+        for manifest in [of(3), of(4)] {
+            assert_eq!(shared.publish(&manifest).unwrap().sizes().samples(), 3);
+        }
+        let large = of(700_000);
+        let bytes = std::fs::read(large.path()).unwrap();
+        assert!(bytes.len() > 32 << 20);
+        let fetched = SharedManifest("s3://bucket/large".parse().unwrap()).publish(&large).unwrap();
+        assert!(std::fs::read(fetched.path()).unwrap() == bytes);
+    });
+}

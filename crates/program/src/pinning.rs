@@ -1,0 +1,136 @@
+//! A job is pinned to its manifest: it keeps its samples while its corpus grows, and while indexing changes.
+//!
+//! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored
+//! ([`resume`]), or failing both is made again ([`LostManifest`]).
+
+use std::{ffi::OsString, fmt, fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays};
+
+use crate::{corpus::CorpusSpec, indexing::with_progress};
+
+/// The value of `--manifest`.
+#[derive(Clone, Debug)]
+pub enum ManifestPlace {
+    Path(PathBuf),
+    Url(SharedManifest),
+}
+
+impl ManifestPlace {
+    pub fn parser() -> impl TypedValueParser<Value = Self> {
+        OsStringValueParser::new().try_map(|text: OsString| match Location::from_os_str(&text)? {
+            Location::Objects(url) if url.names_an_object() => Ok(Self::Url(SharedManifest(url))),
+            Location::Folder(path) => Ok(Self::Path(path)),
+            _ => Err(String::from("name a file, by its path or as in s3://bucket/job.manifest")),
+        })
+    }
+
+    /// A URL that has no manifest yet gets the one from `make`. A path must have one.
+    pub fn open<E: From<CorpusError>>(
+        &self,
+        corpus: &CorpusSpec,
+        make: impl FnOnce() -> Result<Manifest, E>,
+    ) -> Result<Manifest, E> {
+        match self {
+            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Url(shared) => match with_progress(|_| shared.fetch())? {
+                Some(manifest) => Ok(manifest),
+                None => {
+                    shared.refuse_inside(&corpus.location)?;
+                    Ok(shared.publish(&make()?)?)
+                }
+            },
+        }
+    }
+
+    pub fn open_existing(&self) -> Result<Manifest> {
+        match self {
+            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Url(shared) => {
+                shared.fetch()?.with_context(|| format!("manifest {self} does not exist; check the URL"))
+            }
+        }
+    }
+}
+
+impl fmt::Display for ManifestPlace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Path(path) => path.display().fmt(f),
+            Self::Url(shared) => shared.0.fmt(f),
+        }
+    }
+}
+
+/// Holds the corpus to a job's manifest, and says how many files are new. See [`reshuffle_corpus::check_files`].
+pub fn hold_to(
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    strays: Strays,
+    has_copies: bool,
+) -> Result<(), CorpusError> {
+    let new = with_progress(|progress| {
+        reshuffle_corpus::check_files(
+            &corpus.location,
+            &corpus.selection,
+            manifest,
+            strays,
+            has_copies,
+            progress,
+        )
+    })?;
+    manifest.warn_of_what_it_leaves_out();
+    let what = match &new[..] {
+        [] => return Ok(()),
+        [only] => format!("1 file is new since the job's manifest was made ({only})"),
+        [first, ..] => {
+            format!("{} files are new since the job's manifest was made (such as {first})", new.len())
+        }
+    };
+    tracing::warn!("{what}; the job goes on with its own samples");
+    Ok(())
+}
+
+/// Checks that a stored job may go on with the manifest that it has kept. New files stop it unless the line
+/// `is_named` with that job's `--job`. Flags that select other samples give [`CorpusError::OtherSelection`].
+pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<(), CorpusError> {
+    hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse }, true)
+}
+
+/// What is known of a job whose manifest this machine has not kept.
+pub struct LostManifest<'a> {
+    /// The one that the job began with.
+    pub selection: &'a Selection,
+    /// Those for validation included.
+    pub samples: u32,
+    pub is_the_jobs: &'a dyn Fn(&Manifest) -> bool,
+}
+
+impl LostManifest<'_> {
+    /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.
+    pub fn recover(&self, corpus: &CorpusSpec) -> Result<Option<Manifest>, CorpusError> {
+        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
+        let usual = corpus.default_manifest_path();
+        let cached =
+            usual.parent().into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+        let related = cached.filter(|path| path.file_prefix() == usual.file_prefix());
+        let mut at_hand =
+            related.chain(corpus.earlier_manifest_paths()).flat_map(|path| Manifest::open(&path));
+        if let Some(manifest) = at_hand.find(self.is_the_jobs) {
+            return Ok(Some(manifest));
+        }
+        let path = usual.with_added_extension(format!("first-{}", self.samples));
+        let made = with_progress(|progress| {
+            reshuffle_corpus::index_the_oldest(
+                &corpus.location,
+                &path,
+                self.selection,
+                self.samples,
+                progress,
+            )
+        })?;
+        Ok(Some(made).filter(self.is_the_jobs))
+    }
+}
