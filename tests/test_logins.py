@@ -1,4 +1,4 @@
-"""Temporary credentials are renewed under a running job. Every service that hands them out is a mock on loopback."""
+"""Temporary credentials are renewed under a running job. Every service here is a mock on loopback."""
 
 import hashlib
 import itertools

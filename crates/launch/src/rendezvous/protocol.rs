@@ -10,8 +10,7 @@ use reshuffle_plan::{DiskLimit, JobId, Membership, SchemeKind};
 use reshuffle_wire::{
     access::Role,
     control::LaunchId,
-    message::{DecodeError, Message, read_named, write_named},
-    version,
+    message::{DecodeError, Message, read_control, write_control},
 };
 use serde::{Deserialize, Serialize};
 
@@ -322,7 +321,12 @@ pub struct Start {
     /// See [`Roll::handovers`].
     #[serde(default)]
     pub handovers: Vec<String>,
-    /// These are the machine's own.
+    /// How many machines there are, this one included.
+    #[serde(default)]
+    pub machines: usize,
+    /// These are the machine's own. Its rank is below `machines`, and is the launcher's if that gives one to all.
+    #[serde(default)]
+    pub rank: usize,
     pub worker: String,
     pub address: IpAddr,
     pub roles: Roles,
@@ -355,12 +359,11 @@ macro_rules! versioned_message {
     ($type:ty) => {
         impl Message for $type {
             fn write(&self, out: &mut Vec<u8>) {
-                out.extend(version::NODES.header());
-                write_named(self, out);
+                write_control(self, out);
             }
 
             fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-                read_named(version::NODES.strip_header(body)?)
+                read_control(body)
             }
         }
     };
