@@ -28,6 +28,7 @@ use reshuffle_program::{
     flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
     indexing, logging,
+    pinning::ManifestPlace,
     process::{NodeEntry, Process},
     settings,
 };
@@ -69,6 +70,7 @@ impl Cluster {
     pub fn start(
         dir: &Path,
         corpus: &CorpusSpec,
+        given_manifest: Option<&ManifestPlace>,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
@@ -85,14 +87,16 @@ impl Cluster {
         let workers_before = folder.worker_count().or(described);
         let stored_name = folder.records().find_map(|record| record.name);
         let name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
-        let corpus = &folder.with_staging(corpus);
-        let manifest = folder.index(corpus)?;
+        let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
+        let manifest = folder.index(&folder.with_staging(corpus), given_manifest, is_named)?;
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
             folder.path.display()
         );
-        indexing::stage(corpus, &manifest)?;
+        let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
+        indexing::note_as_chosen(&folder.manifest());
+        indexing::stage_all(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {
