@@ -274,7 +274,9 @@ def test_an_etcd_from_a_snapshot_undoes_nothing(up, etcd, corpus, ahead_by, witn
     expected = (1, job.workers) if ahead_by == "a release" else (0, left)
 
     def has_its_copy():
-        copy = json.loads((Path(job.nodes["m0"]["dir"]) / "job.json").read_text())["holder"]["record"]["payload"]
+        copy = json.loads((Path(job.nodes["m0"]["dir"]) / "job.json").read_text())["holder"]["record"][
+            "payload"
+        ]
         return (copy["release"]["epoch"], copy["roster"]["members"]) == expected
 
     wait_until(has_its_copy, "the leader has its own copy")

@@ -1,4 +1,4 @@
-"""A manifest or a scheme that a node has come by on its own gives way to the job's."""
+"""A master goes by the job's record and needs no corpus. A sender waits until it has the job's manifest."""
 
 import contextlib
 import fcntl
@@ -12,6 +12,7 @@ import pytest
 from cluster import PATIENCE_S, Cluster, assert_whole, wait_until, write_corpus
 from etcd_server import Etcd
 from test_two_masters import (
+    NAMED,
     describe_second_master,
     flag,
     list_masters,
@@ -52,6 +53,12 @@ def await_refusal_of_w0(cluster):
     wait_until(lambda: "belongs to another job" in log.read_text(), "w0 is turned away")
 
 
+def drop_flags(cluster, name, *options):
+    argv = cluster.nodes[name]["argv"]
+    for option in options:
+        del argv[argv.index(option) : argv.index(option) + 2]
+
+
 def index(tmp_path, *flags):
     manifest = tmp_path / "own.manifest"
     subprocess.run(["reshuffle", "index", tmp_path / "corpus", "--manifest", manifest, *flags], check=True)
@@ -70,7 +77,13 @@ def test_a_node_whose_manifest_is_of_another_day_makes_the_jobs(up, corpus, tmp_
     assert_whole(cluster.epoch(7), corpus)
 
 
-def test_a_sender_of_another_corpus_is_refused_and_keeps_its_manifest(up, corpus, tmp_path):
+def assert_sender_waits(cluster, words):
+    wait_until(lambda: words in (cluster.status()["next"]["blocked"] or ""), "status says why")
+    assert [it["presence"] for it in cluster.status()["nodes"] if it["name"] == "s0"] == ["absent"]
+    assert cluster.exit_status("s0") is None
+
+
+def test_a_sender_of_another_corpus_takes_no_part_and_keeps_its_manifest(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     add_a_file(corpus, tmp_path / "corpus")
@@ -78,26 +91,54 @@ def test_a_sender_of_another_corpus_is_refused_and_keeps_its_manifest(up, corpus
     before = manifest.read_bytes()
     change_a_file(corpus, tmp_path / "corpus")
     restart(cluster, "s0")
-    assert wait_until(lambda: cluster.exit_status("s0"), "the sender exits") == 2
-    assert "reads another corpus" in cluster.log.read_text()
+    assert_sender_waits(cluster, "has other samples")
     assert manifest.read_bytes() == before
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_blank_master_that_indexed_a_changed_corpus_goes_on_once_that_is_put_back(
-    up, corpus, tmp_path, is_restarted
+def unmount(_corpus, folder):
+    away = folder.rename(folder.with_name("away"))
+    return lambda: away.rename(folder)
+
+
+def leave_the_mount_point(corpus, folder):
+    undo = unmount(corpus, folder)
+    folder.mkdir()
+    return undo
+
+
+@pytest.mark.parametrize("change", [add_a_file, change_a_file, unmount, leave_the_mount_point])
+@pytest.mark.parametrize("knows_the_job_by", ["its record", "its name"])
+def test_a_master_with_no_manifest_takes_over_whatever_has_become_of_the_corpus(
+    up, corpus, tmp_path, knows_the_job_by, change
 ):
+    is_blank = knows_the_job_by == "its name"
+    cluster = up(3, *NO_SPARE, *NAMED * is_blank)
+    cluster.epoch(0)
+    undo = change(corpus, tmp_path / "corpus")
+    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
+    for wiped in (is_blank, False):
+        restart(cluster, "m0", wiped)
+        assert exits_or_leads(cluster) == "leads"
+    undo()
+    assert_whole(cluster.epoch(7), corpus)
+
+
+@pytest.mark.parametrize("remedy", ["the manifest", "a name"])
+def test_a_blank_master_of_an_unnamed_job_whose_corpus_has_changed_must_be_told(up, corpus, tmp_path, remedy):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
-    undo = add_a_file(corpus, tmp_path / "corpus")
+    add_a_file(corpus, tmp_path / "corpus")
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
     await_refusal_of_w0(cluster)
-    if is_restarted:
-        cluster.kill("m0")
-    undo()
-    if is_restarted:
-        cluster.restart("m0")
+    if remedy == "a name":
+        drop_flags(cluster, "m0", "--corpus", "--manifest")
+        cluster.nodes["m0"]["argv"] += NAMED
+    else:
+        set_flag(cluster, "m0", "--manifest", flag(cluster, "s0", "--manifest"))
+    restart(cluster, "m0")
+    if remedy == "a name":
+        cluster.command("init")
     assert_whole(cluster.epoch(7), corpus)
 
 
@@ -105,7 +146,7 @@ def test_a_blank_master_that_indexed_a_changed_corpus_goes_on_once_that_is_put_b
 def test_a_job_takes_back_its_manifest_from_a_later_job_on_a_corpus_that_has_grown(
     up, corpus, tmp_path, name, wiped
 ):
-    first = up(3, *NO_SPARE)
+    first = up(3, *NO_SPARE, *NAMED * wiped)
     first.epoch(0)
     add_a_file(corpus, tmp_path / "corpus")
     (tmp_path / "cache").mkdir()
@@ -158,6 +199,10 @@ def assert_goes_on(cluster, name, corpus):
 
 
 def await_a_wait_or_exit(cluster, name):
+    """Only a sender has anything to wait for."""
+    if name == "m0":
+        assert exits_or_leads(cluster) == "leads"
+        return
     wait_until(
         lambda: "waiting for the corpus" in cluster.log.read_text() or cluster.exit_status(name) is not None,
         f"{name} has missed the corpus",
@@ -166,7 +211,9 @@ def await_a_wait_or_exit(cluster, name):
 
 @pytest.mark.parametrize("mount_point_stays", [False, True])
 @pytest.mark.parametrize("name", ["s0", "m0"])
-def test_a_node_with_no_manifest_waits_for_a_mount_in_mid_job(up, corpus, tmp_path, name, mount_point_stays):
+def test_a_node_with_no_manifest_outlasts_a_lost_mount_in_mid_job(
+    up, corpus, tmp_path, name, mount_point_stays
+):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
@@ -180,7 +227,7 @@ def test_a_node_with_no_manifest_waits_for_a_mount_in_mid_job(up, corpus, tmp_pa
 
 
 @pytest.mark.parametrize("mount_point_stays", [False, True])
-def test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_called(
+def test_a_blank_master_of_an_unnamed_job_takes_over_with_neither_manifest_nor_mount(
     up, corpus, tmp_path, mount_point_stays
 ):
     cluster = up(3, *NO_SPARE)
@@ -196,24 +243,18 @@ def test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_cal
 
 
 @pytest.mark.parametrize("etcd_flags", [True], indirect=True)
-def test_a_standby_with_no_manifest_waits_for_a_mount_at_another_path_than_the_leaders(
+def test_a_standby_takes_over_with_no_mount_at_another_path_than_the_leaders(
     up, corpus, tmp_path, etcd_flags
 ):
     cluster = up(3, *NO_SPARE, *etcd_flags)
     cluster.epoch(0)
-    describe_second_master(cluster)
-    set_flag(cluster, "m1", "--corpus", copy := shutil.copytree(tmp_path / "corpus", tmp_path / "copy"))
+    address = describe_second_master(cluster)
+    set_flag(cluster, "m1", "--corpus", tmp_path / "not mounted")
     set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
     cluster.restart("m1")
-    wait_until((Path(flag(cluster, "m1", "--dir")) / "job.json").exists, "m1 has copied the record")
-    cluster.kill("m1")
-    (tmp_path / "own.manifest").unlink()
-    away = copy.rename(tmp_path / "away")
-    cluster.restart("m1")
-    await_a_wait_or_exit(cluster, "m1")
-    away.rename(copy)
-    wait_until(lambda: cluster.exit_status("m1") or (tmp_path / "own.manifest").exists(), "m1 has indexed")
-    assert cluster.exit_status("m1") is None
+    cluster.kill("m0")
+    list_masters(cluster, address)
+    assert_whole(cluster.epoch(1), corpus)
 
 
 @pytest.mark.parametrize("change", [add_a_file, change_a_file])
@@ -264,23 +305,8 @@ def test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back(up, corp
     restart_until_it_waits(cluster, "s0")
 
 
-@pytest.mark.parametrize("change", [add_a_file, change_a_file])
-def test_a_master_with_no_manifest_waits_until_the_jobs_corpus_is_put_back(up, corpus, tmp_path, change):
-    cluster = up(3, *NO_SPARE)
-    cluster.epoch(0)
-    set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
-    undo = change(corpus, tmp_path / "corpus")
-    restart(cluster, "m0")
-    await_a_wait_or_exit(cluster, "m0")
-    assert cluster.exit_status("m0") is None
-    # It must have left no manifest of the corpus as it was changed.
-    restart(cluster, "m0")
-    undo()
-    assert_goes_on(cluster, "m0", corpus)
-
-
 @pytest.mark.parametrize("name", ["s0", "m0"])
-def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus, folder, tmp_path, name):
+def test_a_node_with_no_manifest_outlasts_a_shard_that_is_copied_again(up, corpus, folder, tmp_path, name):
     subprocess.run(["tar", "-C", tmp_path / "corpus", "-czf", shard := folder / "0.tar.gz", "."], check=True)
     cluster = up(3, *NO_SPARE, corpus=folder)
     samples = {key: it for part in cluster.epoch(0).values() for key, it in zip(part.keys, part, strict=True)}
@@ -294,7 +320,7 @@ def test_a_node_with_no_manifest_waits_while_a_shard_is_copied_again(up, corpus,
     assert_goes_on(cluster, name, samples)
 
 
-def test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut(up, corpus, tmp_path):
+def test_a_master_whose_corpus_has_changed_does_not_hold_up_another_after_a_power_cut(up, corpus, tmp_path):
     cluster = up(3)
     cluster.epoch(0)
     standby = describe_second_master(cluster)
@@ -317,8 +343,7 @@ def test_a_sender_with_no_manifest_refuses_another_selection_in_mid_job(up, corp
     argv[:] = [word for word in argv if not word.startswith("--exclude") and word != "*.tmp"]
     set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "s0")
-    await_a_wait_or_exit(cluster, "s0")
-    assert cluster.exit_status("s0") == 2
+    assert wait_until(lambda: cluster.exit_status("s0"), "it exits") == 2
 
 
 def has_open(pid, path):
@@ -366,23 +391,15 @@ def reboot_the_head_before_the_mount(up, tmp_path, *names):
         cluster.kill(name)
         set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
 
-    def start(name):
-        waits = cluster.log.read_text().count("waiting for the corpus")
-        cluster.restart(name)
-        wait_until(
-            lambda: (
-                cluster.log.read_text().count("waiting for the corpus") > waits or cluster.exit_status(name)
-            ),
-            f"{name} has missed the corpus",
-        )
-        assert cluster.exit_status(name) is None
-
     for name in names:
-        start(name)
+        if name == "m0":
+            cluster.restart(name)
+        else:
+            restart_until_it_waits(cluster, name)
     return cluster
 
 
-def test_a_sender_with_no_manifest_waits_for_a_mount_beside_a_master_that_does(up, corpus, tmp_path):
+def test_a_sender_with_no_manifest_waits_for_a_mount_beside_a_master_with_none(up, corpus, tmp_path):
     cluster = reboot_the_head_before_the_mount(up, tmp_path, "m0", "s0")
     (tmp_path / "away").rename(tmp_path / "corpus")
     assert_goes_on(cluster, "s0", corpus)
@@ -401,17 +418,7 @@ def exit_code_within(seconds, process):
         return None
 
 
-def test_a_sender_refuses_a_mistyped_corpus_though_its_master_took_a_call_before_it_did_so(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as master:
-        master.settimeout(PATIENCE_S)
-        address = f"127.0.0.1:{master.getsockname()[1]}"
-        sender = subprocess.Popen(["reshuffle", "sender", "--master", address, "--corpus", tmp_path / "typo"])
-        with master.accept()[0] as call:
-            call.recv(1)
-    assert exit_code_within(30, sender) == 2
-
-
-def test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+def test_a_master_goes_on_though_a_sender_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     for name in ("m0", "s0"):
@@ -435,7 +442,7 @@ def test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_changed_c
 
 
 @pytest.mark.usefixtures("folder")
-def test_a_master_waits_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
+def test_a_master_goes_on_though_a_sender_has_indexed_the_changed_corpus_in_its_cache(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     undo = add_a_file(corpus, tmp_path / "corpus")
@@ -454,8 +461,7 @@ def test_a_master_that_is_given_the_manifest_of_other_samples_names_its_dir(up, 
     add_a_file(corpus, tmp_path / "corpus")
     set_flag(cluster, "m0", "--manifest", index(tmp_path))
     restart(cluster, "m0")
-    await_a_wait_or_exit(cluster, "m0")
-    assert cluster.exit_status("m0") == 2
+    assert exits_or_leads(cluster) == 2
     assert "or a new --dir" in cluster.log.read_text()
 
 
@@ -486,11 +492,14 @@ def test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it(
     else:
         cluster.kill("s0")
         subprocess.run(["reshuffle", "index", folder, "--manifest", manifest], check=True)
-        argv = cluster.nodes["s0"]["argv"]
+        cluster.kill("m0")
+        argv = cluster.nodes["m0"]["argv"]
     assert exit_code_within(30, subprocess.Popen(argv)) == 2
 
 
-def test_a_master_waits_though_a_standby_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
+def test_a_master_goes_on_though_a_standby_has_made_their_manifest_of_the_changed_corpus(
+    up, corpus, tmp_path
+):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     cluster.kill("m0")
@@ -498,9 +507,10 @@ def test_a_master_waits_though_a_standby_has_made_their_manifest_of_the_changed_
     undo = add_a_file(corpus, tmp_path / "corpus")
     describe_second_master(cluster)
     cluster.restart("m1")
-    wait_until(lambda: status_of(cluster, "m1"), "the standby has indexed the corpus")
+    wait_until(lambda: status_of(cluster, "m1").get("spec"), "the standby has indexed the corpus")
     cluster.kill("m1")
-    restart_until_it_waits(cluster, "m0")
+    cluster.restart("m0")
+    assert exits_or_leads(cluster) == "leads"
     undo()
     assert_goes_on(cluster, "m0", corpus)
 
@@ -547,27 +557,19 @@ def test_up_resumes_with_no_manifest_though_what_was_excluded_is_gone(up, corpus
         assert_whole(again.epoch(1), corpus)
 
 
-def test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job(up, tmp_path):
+@pytest.mark.parametrize(("folder", "words"), [("other", "has other samples"), ("typo", "does not exist")])
+def test_status_says_why_a_sender_with_the_wrong_corpus_takes_no_part(up, tmp_path, folder, words):
     cluster = up(3)
     cluster.epoch(0)
     write_corpus(tmp_path / "other", 50)
     set_flag(cluster, "s0", "--manifest", tmp_path / "own.manifest")
-    set_flag(cluster, "s0", "--corpus", tmp_path / "other")
+    set_flag(cluster, "s0", "--corpus", tmp_path / folder)
     restart(cluster, "s0")
-    assert wait_until(lambda: cluster.exit_status("s0"), "it exits") == 2
-
-
-@pytest.mark.parametrize("name", ["s0", "m0"])
-def test_a_node_with_no_manifest_refuses_a_mistyped_corpus(up, tmp_path, name):
-    cluster = up(3)
-    set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
-    set_flag(cluster, name, "--corpus", tmp_path / "typo")
-    restart(cluster, name)
-    assert wait_until(lambda: cluster.exit_status(name), "it exits") == 2
+    assert_sender_waits(cluster, words)
 
 
 @pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
-def test_a_node_with_no_manifest_waits_out_an_outage_of_the_store(up, folder, tmp_path, name, wiped):
+def test_a_node_with_no_manifest_outlasts_an_outage_of_the_store(up, folder, tmp_path, name, wiped):
     corpus = {f"{number}.bin": bytes([number]) * 2000 for number in range(10)}
     for key, sample in corpus.items():
         (folder / key).write_bytes(sample)
@@ -608,16 +610,10 @@ def test_up_takes_the_scheme_from_its_workers_if_it_has_lost_the_record(up, corp
         assert resumed.status()["spec"]["scheme"] == "ring"
 
 
-@pytest.mark.parametrize("is_named", [False, True])
-def test_a_scheme_is_taken_neither_from_a_minority_nor_over_a_flag(up, is_named):
+def test_a_scheme_is_not_taken_over_a_flag(up):
     cluster = up(3, "--transport", "peers", "--scheme", "ring")
     cluster.epoch(0)
-    if is_named:
-        set_flag(cluster, "m0", "--scheme", "lookahead")
-    else:
-        leave_the_scheme_to_its_default(cluster)
-        cluster.kill("w1")
-        cluster.kill("w2")
+    set_flag(cluster, "m0", "--scheme", "lookahead")
     restart(cluster, "m0", wiped=True)
     await_refusal_of_w0(cluster)
     with pytest.raises(TimeoutError):
@@ -625,13 +621,15 @@ def test_a_scheme_is_taken_neither_from_a_minority_nor_over_a_flag(up, is_named)
     assert status_of(cluster, "m0")["spec"]["scheme"] == "lookahead"
 
 
-def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path, leftovers=()):
+def start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path):
     """By hand. It leaves the relay and the sender, which keep no state, as they are."""
     names = ["m0", *cluster.workers]
     for name in names:
         cluster.kill(name)
-        if name not in leftovers:
-            shutil.rmtree(cluster.nodes[name]["dir"])
+        shutil.rmtree(cluster.nodes[name]["dir"])
+    # A --manifest would pin the new job to the old samples.
+    drop_flags(cluster, "m0", "--manifest")
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], check=True)
     add_a_file(corpus, tmp_path / "corpus")
     for name in names:
         cluster.restart(name)
@@ -650,37 +648,16 @@ def assert_refuses_the_added_file(cluster):
     assert "stray was added" in cluster.log.read_text().rpartition("error: ")[2]
 
 
-@pytest.mark.parametrize(
-    ("etcd_flags", "leftovers"), [(False, []), (False, ["w0"]), (True, [])], indirect=["etcd_flags"]
-)
-def test_a_new_job_refuses_a_changed_corpus_each_time_whatever_is_left(
-    up, corpus, tmp_path, etcd_flags, leftovers
-):
-    cluster = up(3, *etcd_flags)
-    cluster.epoch(0)
-    start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path, leftovers)
-    for _ in range(2):
-        assert_refuses_the_added_file(cluster)
-        cluster.restart("m0")
-
-
 @pytest.mark.parametrize("etcd_flags", [True], indirect=True)
-def test_a_record_that_a_master_has_only_copied_vouches_for_no_changed_corpus(
-    up, corpus, tmp_path, etcd_flags
-):
-    cluster = up(3, *etcd_flags)
-    cluster.epoch(0)
-    for name in ("m0", *cluster.workers):
-        cluster.kill(name)
-        shutil.rmtree(cluster.nodes[name]["dir"])
-    add_a_file(corpus, tmp_path / "corpus")
+def test_a_job_in_etcd_resumes_on_empty_folders_beside_a_stray_file(up, corpus, tmp_path, etcd_flags):
+    cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
+    cluster.kill("m0")
+    shutil.rmtree(cluster.nodes["m0"]["dir"])
+    list_masters(cluster, flag(cluster, "m0", "--listen"), wiped=cluster.workers)
     cluster.restart("m0")
-    wait_until(lambda: status_of(cluster, "m0").get("epoch") == 0, "m0 has the record from etcd")
-    wait_until((Path(cluster.nodes["m0"]["dir"]) / "job.json").exists, "m0 has saved it")
-    restart(cluster, "m0")
-    for name in cluster.workers:
-        cluster.restart(name)
-    assert_refuses_the_added_file(cluster)
+    assert exits_or_leads(cluster) == "leads"
+    assert cluster.status()["epoch"] == 0
+    assert_whole(cluster.epoch(1), corpus)
 
 
 def begin_and_add_a_file(up, corpus, tmp_path, flags):
@@ -699,36 +676,10 @@ def test_a_standby_that_has_seen_the_job_go_on_resumes_it_beside_a_stray_file(
     folder = Path(flag(cluster, "m1", "--dir"))
     cluster.restart("m1")
     wait_until((folder / "job.json").exists, "m1 has copied the record")
-    assert (folder / "corpus.in-doubt").exists()
     cluster.epoch(1)
-    wait_until(lambda: not (folder / "corpus.in-doubt").exists(), "its copy vouches for the manifest")
     cluster.kill("m0")
     list_masters(cluster, address, wiped=cluster.workers)
     assert_whole(cluster.epoch(2), corpus)
-
-
-@pytest.mark.parametrize("etcd_flags", [True], indirect=True)
-def test_a_record_that_a_master_has_only_copied_does_not_bind_it_once_the_corpus_is_indexed(
-    up, corpus, tmp_path, etcd_flags
-):
-    cluster = up(3, *etcd_flags)
-    argv = cluster.nodes["m0"]["argv"]
-    del argv[argv.index("--etcd-job") : argv.index("--etcd-job") + 2]
-    restart(cluster, "m0")
-    cluster.epoch(0)
-    for name in ("m0", "r0", "s0", *cluster.workers):
-        cluster.kill(name)
-    for name in ("m0", *cluster.workers):
-        shutil.rmtree(cluster.nodes[name]["dir"])
-    add_a_file(corpus, tmp_path / "corpus")
-    cluster.restart("m0")
-    wait_until((Path(cluster.nodes["m0"]["dir"]) / "job.json").exists, "m0 has copied the record")
-    cluster.kill("m0")
-    set_flag(cluster, "m0", "--manifest", index(tmp_path))
-    for name in ("m0", "r0", "s0", *cluster.workers):
-        cluster.restart(name)
-    assert exits_or_leads(cluster) == "leads"
-    assert_whole(cluster.epoch(0), corpus | {"stray": b"stray"})
 
 
 def test_a_blank_master_takes_over_beside_a_stray_file_while_newcomers_are_awaited(up, corpus, tmp_path):
@@ -738,19 +689,19 @@ def test_a_blank_master_takes_over_beside_a_stray_file_while_newcomers_are_await
     add_a_file(corpus, tmp_path / "corpus")
     restart(cluster, "m0", wiped=True)
     assert exits_or_leads(cluster) == "leads"
-    doubt = Path(cluster.nodes["m0"]["dir"]) / "corpus.in-doubt"
-    wait_until(lambda: not doubt.exists(), "its record vouches for the manifest")
 
 
-def test_a_new_job_that_was_refused_begins_once_the_corpus_is_indexed(up, corpus, tmp_path):
+@pytest.mark.usefixtures("folder")
+def test_a_new_job_refuses_a_changed_corpus_each_time_until_that_is_indexed(up, corpus, tmp_path):
     cluster = up(3)
-    cluster.kill("r0")
-    cluster.kill("s0")
     start_a_new_job_after_a_file_was_added(cluster, corpus, tmp_path)
     assert_refuses_the_added_file(cluster)
-    set_flag(cluster, "m0", "--manifest", index(tmp_path))
-    for name in ("m0", "r0", "s0"):
-        cluster.restart(name)
+    cluster.restart("m0")
+    assert_refuses_the_added_file(cluster)
+    subprocess.run(["reshuffle", "index", tmp_path / "corpus"], check=True)
+    cluster.restart("m0")
+    for name in ("r0", "s0"):
+        restart(cluster, name)
     assert_whole(cluster.epoch(0), corpus | {"stray": b"stray"})
 
 
@@ -845,18 +796,12 @@ def test_a_blank_master_with_no_manifest_takes_over_though_what_was_excluded_is_
 
 
 @pytest.mark.parametrize("etcd_flags", [True], indirect=True)
-def test_with_etcd_a_blank_master_with_no_manifest_waits_until_a_stray_file_is_gone(
+def test_with_etcd_a_blank_master_with_no_manifest_takes_over_beside_a_stray_file(
     up, corpus, tmp_path, etcd_flags
 ):
     cluster = begin_and_add_a_file(up, corpus, tmp_path, etcd_flags)
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
-    wait_until(
-        lambda: cluster.exit_status("m0") or "put its corpus back" in cluster.log.read_text(),
-        "m0 exits or waits",
-    )
-    assert cluster.exit_status("m0") is None
-    (tmp_path / "corpus/stray").unlink()
     assert_whole(cluster.epoch(7), corpus)
 
 
@@ -882,33 +827,21 @@ def test_a_blank_master_takes_the_scheme_from_half_of_the_workers(up):
 
 
 @pytest.mark.parametrize("etcd_flags", [True], indirect=True)
-@pytest.mark.parametrize("seed", [0, 1])
-def test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_another_is_silent(
-    up, corpus, tmp_path, etcd_flags, seed
+def test_with_etcd_a_blank_standby_finds_the_job_by_its_name_though_the_corpus_has_changed(
+    up, corpus, tmp_path, etcd_flags
 ):
-    """With another seed it is no guess, but a new job whose standby is not running."""
-    cluster = up(3, "--seed", 0, *etcd_flags)
-    argv = cluster.nodes["m0"]["argv"]
-    del argv[argv.index("--etcd-job") : argv.index("--etcd-job") + 2]
+    cluster = up(3, *NAMED, *etcd_flags)
+    drop_flags(cluster, "m0", "--etcd-job")
     restart(cluster, "m0")
     cluster.epoch(0)
     addresses = describe_second_master(cluster), flag(cluster, "m0", "--listen")
     cluster.kill("m0")
     add_a_file(corpus, tmp_path / "corpus")
     set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
-    set_flag(cluster, "m1", "--seed", seed)
     list_masters(cluster, *addresses, wiped=cluster.workers)
     cluster.restart("m1")
-
-    def outcome():
-        status = status_of(cluster, "m1")
-        waits = status and "does not answer" in (status["next"]["blocked"] or "")
-        return "leads" if status.get("leads") else waits and "waits"
-
-    if seed:
-        wait_until(lambda: outcome() == "leads", "the new job begins")
-    else:
-        assert wait_until(outcome, "m1 leads or waits") == "waits"
+    assert_whole(cluster.epoch(1), corpus)
+    assert [it["epoch"] for it in status_of(cluster, "m1")["epochs"]] == [0, 1]
 
 
 def index_again_after_a_file_was_added(cluster, corpus, tmp_path, *names):
@@ -922,8 +855,7 @@ def index_again_after_a_file_was_added(cluster, corpus, tmp_path, *names):
 
 @pytest.mark.parametrize(("name", "wiped"), [("s0", False), ("m0", False), ("m0", True)])
 def test_a_job_goes_on_though_its_corpus_has_grown_and_was_indexed_again(up, corpus, tmp_path, name, wiped):
-    """With no etcd, a standby is as blank as a wiped master."""
-    cluster = up(3, *NO_SPARE)
+    cluster = up(3, *NO_SPARE, *NAMED * wiped)
     cluster.epoch(0)
     index_again_after_a_file_was_added(cluster, corpus, tmp_path, name)
     restart(cluster, name, wiped)

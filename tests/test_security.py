@@ -252,7 +252,7 @@ def test_a_stranger_on_a_dead_masters_port_is_not_obeyed_and_stops_nobody(up, co
 
 
 def test_a_stranger_at_one_address_stops_no_node_that_restarts(up, corpus, ours):
-    cluster = up(2, "--credentials", ours)
+    cluster = up(2, "--job", "a", "--credentials", ours)
     assert delivered(cluster, 0) == sorted(corpus.items())
     master, stranger = cluster.nodes["m0"]["address"], up(1).nodes["m0"]["address"]
 

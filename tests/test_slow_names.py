@@ -21,7 +21,7 @@ def slow_names():
 
 @pytest.fixture
 def cluster(up, slow_names):
-    return up(2, "--relays", 2, environment=slow_names)
+    return up(2, "--job", "a", "--relays", 2, environment=slow_names)
 
 
 def restart_with_masters(cluster, names, *hosts):

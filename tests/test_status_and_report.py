@@ -58,9 +58,10 @@ def long_job(up):
     cluster.stop()
     path = cluster.run / "masters/m0/job.json"
     record = json.loads(path.read_text())
-    record["epochs"] = [{**record["epochs"][0], "serial": n + 1, "epoch": n} for n in range(500, 2500)]
+    log = record["logbook"]
+    log["epochs"] = [{**log["epochs"][0], "serial": n + 1, "epoch": n} for n in range(500, 2500)]
     text = "worker w1: <script>\x1b[2J"
-    record["events"] = [{"unix_s": 0, "serial": 12 * n, "kind": "fault", "text": text} for n in range(200)]
+    log["events"] = [{"unix_s": 0, "serial": 12 * n, "kind": "fault", "text": text} for n in range(200)]
     path.write_text(json.dumps(record))
     return cluster
 

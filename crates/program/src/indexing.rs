@@ -74,18 +74,6 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
-/// For a node whose digest is checked against a job's. What an `--exclude` matched may be gone by now, but then the
-/// manifest lies apart, where it cannot vouch for a new job's typo.
-pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
-    index(&corpus.location, path, &corpus.index_options()).or_else(|error| match error {
-        CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
-            let options = IndexOptions { has_begun: true, refresh: true, ..corpus.index_options() };
-            index(&corpus.location, &path.with_added_extension("joining"), &options).or(Err(error))
-        }
-        error => Err(error),
-    })
-}
-
 /// Notes that a node has made the manifest at this path, of the corpus as it found it. So nobody has chosen it.
 pub fn note_as_found(path: &Path, manifest: &Manifest) {
     let note = path.with_added_extension("as-found");
@@ -106,11 +94,6 @@ pub fn is_chosen(path: &Path) -> bool {
 }
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
-pub fn remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
-    take_back(corpus, path, digest).or_else(|| remake_from_the_corpus(corpus, path, digest))
-}
-
-/// As [`remake`], but takes none that was set aside.
 pub fn remake_from_the_corpus(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
     remake_if(corpus, path, |it| it.digest() == digest)
 }
@@ -126,7 +109,7 @@ pub fn remake_if(
         .ok()?
 }
 
-/// As [`remake`], for a caller that may wait and try again.
+/// As [`remake_from_the_corpus`], but first takes one that was set aside, and says why it fails.
 pub fn try_to_remake(
     corpus: &CorpusSpec,
     path: &Path,
@@ -134,15 +117,6 @@ pub fn try_to_remake(
 ) -> Result<Option<Manifest>, CorpusError> {
     let index = || index_if(corpus, path, |it| it.digest() == digest);
     take_back(corpus, path, digest).map_or_else(index, |manifest| Ok(Some(manifest)))
-}
-
-/// As [`remake`], but waits for a corpus that has changed to be put back.
-pub fn await_remake(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Result<Manifest, CorpusError> {
-    let has_changed = || CorpusError::Unavailable {
-        name: corpus.location.to_string(),
-        cause: "it has changed since the job began, and must be put back".into(),
-    };
-    outlasting_outages(|| true, || try_to_remake(corpus, path, digest)?.ok_or_else(has_changed))
 }
 
 fn index_if(
@@ -156,7 +130,7 @@ fn index_if(
 }
 
 /// The job's manifest, if another job's has taken its place at `path`, or an earlier version left it in the cache.
-pub fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
+fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
     let manifest = reshuffle_corpus::take_back(path, digest, &corpus.earlier_manifest_paths())
         .inspect_err(|error| tracing::warn!("{error}"))
         .ok()??;

@@ -39,13 +39,13 @@ pub fn run(args: Args) -> Result<()> {
     let search = ManifestSearch {
         corpus: corpus.clone(),
         path,
+        is_named: args.corpus.names_a_manifest(),
         job: job.clone(),
         sender: identity.name.clone(),
         masters: masters.clone(),
         security: network.security().clone(),
     };
-    let earlier = if args.corpus.names_a_manifest() { Vec::new() } else { corpus.earlier_manifest_paths() };
-    let manifest = search.first(&earlier)?;
+    let manifest = search.first()?;
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
         // Reads stage what is missing, or say why they cannot.

@@ -25,6 +25,8 @@ type Digest = [u8; 32];
 pub struct ManifestSearch {
     pub corpus: CorpusSpec,
     pub path: PathBuf,
+    /// The path is that of `--manifest`, and not the cache's.
+    pub is_named: bool,
     pub job: Option<JobName>,
     pub sender: String,
     pub masters: Vec<String>,
@@ -32,10 +34,11 @@ pub struct ManifestSearch {
 }
 
 impl ManifestSearch {
-    /// Any manifest of the corpus, such as one of an `earlier` version. A master will say if it is not the job's.
-    pub fn first(&self, earlier: &[PathBuf]) -> Result<Manifest> {
+    /// Any manifest of the corpus, also one that an earlier version left in the cache. A master says if it is not the job's.
+    pub fn first(&self) -> Result<Manifest> {
+        let earlier = if self.is_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
         // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-        match [&self.path].into_iter().chain(earlier).find_map(|path| Manifest::open(path).ok()) {
+        match [&self.path].into_iter().chain(&earlier).find_map(|path| Manifest::open(path).ok()) {
             Some(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
             None => self.make(None),
         }
@@ -73,8 +76,11 @@ impl ManifestSearch {
         rejected: Option<Digest>,
     ) -> Result<Option<Manifest>, CorpusError> {
         let Some(digest) = wanted else {
-            return indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options())
-                .map(Some);
+            let made = indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options())?;
+            if self.is_named {
+                indexing::note_as_found(&self.path, &made);
+            }
+            return Ok(Some(made));
         };
         let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
         // A node that shares the path, or an operator, may have put it in place.

@@ -20,19 +20,20 @@ pub struct Indexer {
     corpus: Option<GivenCorpus>,
     job: JobFlags,
     state: State,
-    logged: String,
+    /// Of the last attempt that has ended, if that has failed.
+    error: Option<CorpusError>,
 }
 
 enum State {
     Idle,
     Indexing { began: Instant, outcome: Receiver<Result<JobSpec, CorpusError>> },
     Done(JobSpec),
-    Failed { began: Instant, retry_at: Instant, error: CorpusError },
+    Failed { began: Instant, retry_at: Instant },
 }
 
 impl Indexer {
     pub fn new(corpus: Option<GivenCorpus>, job: JobFlags) -> Self {
-        Self { corpus, job, state: State::Idle, logged: String::new() }
+        Self { corpus, job, state: State::Idle, error: None }
     }
 
     /// The settings of a new job, once they are known. Each call keeps the work going, and none blocks.
@@ -44,8 +45,8 @@ impl Indexer {
         };
         match &self.state {
             State::Done(spec) => return Ok(Some(spec.clone())),
-            State::Failed { began, error, .. } if !error.is_transient() && needed_since.is_some() => {
-                if needed_since <= Some(*began) {
+            State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
+                if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
                     return Err(error.to_string());
                 }
             }
@@ -53,7 +54,7 @@ impl Indexer {
             State::Idle | State::Failed { .. } => {}
             State::Indexing { began, outcome } => {
                 let (began, Ok(outcome)) = (*began, outcome.try_recv()) else { return Ok(None) };
-                self.state = outcome.map_or_else(|error| self.note_failure(began, error), State::Done);
+                self.state = self.after(began, outcome);
                 return self.poll(needed_since);
             }
         }
@@ -66,21 +67,20 @@ impl Indexer {
         Ok(None)
     }
 
-    /// Why the last attempt failed, unless that was an outage which may pass, or a later one has succeeded.
-    pub fn failure(&self) -> Option<&str> {
-        let has_failed = match &self.state {
-            State::Failed { error, .. } => !error.is_transient(),
-            _ => false,
-        };
-        has_failed.then_some(&self.logged)
+    /// Why the last attempt failed, unless that was an outage which may pass.
+    pub fn failure(&self) -> Option<&CorpusError> {
+        self.error.as_ref().filter(|error| !error.is_transient())
     }
 
-    fn note_failure(&mut self, began: Instant, error: CorpusError) -> State {
-        if self.logged != error.to_string() {
-            self.logged = error.to_string();
+    fn after(&mut self, began: Instant, outcome: Result<JobSpec, CorpusError>) -> State {
+        let logged = self.error.take().map(|error| error.to_string());
+        let error = match outcome {
+            Ok(spec) => return State::Done(spec),
+            Err(error) => self.error.insert(error),
+        };
+        if logged != Some(error.to_string()) {
             tracing::warn!("this master can take a job over, but cannot begin one: {error}");
         }
-        let retry_at = Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT;
-        State::Failed { began, retry_at, error }
+        State::Failed { began, retry_at: Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT }
     }
 }

@@ -5,12 +5,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, parser::ValueSource};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
 use reshuffle_master::{Expected, Saved};
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing};
+use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing, pinning};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -60,8 +60,8 @@ impl clap::Args for GivenFlags {
 pub struct GivenCorpus {
     corpus: CorpusSpec,
     manifest_path: PathBuf,
-    /// The user has named a manifest that exists, as opposed to one that this master is to make.
-    is_pinned: bool,
+    /// The path is that of `--manifest`, and not the cache's.
+    is_manifest_named: bool,
     /// A launch has only just listed the corpus, and this machine may not even see it.
     trusts_the_manifest: bool,
 }
@@ -69,8 +69,7 @@ pub struct GivenCorpus {
 impl GivenCorpus {
     pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
         let (corpus, manifest_path) = flags.resolve()?;
-        let is_pinned = flags.names_a_manifest() && manifest_path.exists();
-        Ok(Self { corpus, manifest_path, is_pinned, trusts_the_manifest })
+        Ok(Self { corpus, manifest_path, is_manifest_named: flags.names_a_manifest(), trusts_the_manifest })
     }
 
     pub fn paths(&self) -> CorpusPaths {
@@ -83,11 +82,27 @@ impl GivenCorpus {
 
     /// The manifest for a new job.
     pub fn index(&self) -> Result<Manifest, CorpusError> {
-        let options = IndexOptions { has_begun: self.is_pinned, ..self.corpus.index_options() };
-        match Manifest::open(&self.manifest_path) {
-            Ok(manifest) if self.trusts_the_manifest => Ok(manifest),
-            _ => indexing::index(&self.corpus.location, &self.manifest_path, &options),
+        let (at_hand, is_pinned) = (Manifest::open(&self.manifest_path).ok(), self.is_pinned());
+        let holds = |it: &&Manifest| {
+            self.trusts_the_manifest
+                || is_pinned
+                    && it.selection() == self.corpus.selection
+                    && pinning::hold_to(&self.corpus, it, Strays::Ignore, true).is_ok()
+        };
+        if let Some(manifest) = at_hand.as_ref().filter(holds) {
+            return Ok(manifest.clone());
         }
+        let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
+        let made = indexing::index(&self.corpus.location, &self.manifest_path, &options)?;
+        if self.is_manifest_named && at_hand.is_none() {
+            indexing::note_as_found(&self.manifest_path, &made);
+        }
+        Ok(made)
+    }
+
+    /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
+    fn is_pinned(&self) -> bool {
+        self.is_manifest_named && indexing::is_chosen(&self.manifest_path)
     }
 
     /// The manifest by which an unnamed job is known: that of the corpus, or else the one that it last had.
@@ -99,22 +114,20 @@ impl GivenCorpus {
     }
 
     /// Fails if the flags name other samples than the record. The corpus is read only if it is at another place than
-    /// the record says. One that cannot be read contradicts nothing.
+    /// the record says, or `--manifest` is not the job's. One that cannot be read contradicts nothing.
     pub fn check_against(&self, saved: &Saved) -> Result<()> {
         let (Some(record), recorded) = (saved.holder.record(), &saved.logbook.corpus) else { return Ok(()) };
-        if recorded.location.is_empty() {
-            return Ok(());
+        if !recorded.location.is_empty() {
+            self.corpus.check_against(recorded)?;
         }
-        self.corpus.check_against(recorded)?;
-        let is_the_jobs =
-            recorded.location == self.corpus.location.to_string() || self.may_give(&record.payload.spec);
-        is_the_jobs.then_some(()).with_context(|| {
-            format!(
-                "the job record belongs to another job (its corpus is {}, and {} has other samples); give the same \
-                 settings, or a new --dir",
-                recorded.location, self.corpus.location
-            )
-        })
+        let is_as_recorded = recorded.location == self.corpus.location.to_string() && !self.is_pinned();
+        ensure!(
+            is_as_recorded || self.may_give(&record.payload.spec),
+            "the job record belongs to another job (it has other samples than {}); give that job's --corpus and \
+             --manifest, or a new --dir",
+            self.corpus.location
+        );
+        Ok(())
     }
 
     fn may_give(&self, job: &JobSpec) -> bool {

@@ -1,0 +1,206 @@
+"""`--job` keeps jobs apart, and only `reshuffle init` founds a named one."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, wait_until, write_corpus
+from etcd_server import Etcd
+
+WORKERS = ["w0", "w1"]
+
+
+class Nodes:
+    """Nodes that are started by hand, as docs/operating.md says."""
+
+    def __init__(self, folder):
+        self.folder, self.address, self.processes = folder, f"127.0.0.1:{free_port()}", {}
+
+    def start(self, role, name, *flags):
+        if name in self.processes:
+            self.stop(name)
+        with (self.folder / f"{name}.log").open("a") as log:
+            argv = ["reshuffle", role, "--name", name, *map(str, flags)]
+            self.processes[name] = subprocess.Popen(argv, stderr=log, cwd=self.folder)
+
+    def master(self, *flags):
+        place = ("--dir", "m0", "--listen", self.address, "--metrics", "127.0.0.1:0")
+        self.start("master", "m0", *place, "--workers", len(WORKERS), "--transport", "peers", *flags)
+
+    def followers(self, *flags):
+        self.start("sender", "s0", "--master", self.address, "--corpus", "corpus", *flags)
+        for name in WORKERS:
+            self.start("worker", name, "--master", self.address, "--dir", name, *flags)
+
+    def stop(self, *names, wiped=False):
+        for name in names:
+            self.processes[name].kill()
+            self.processes.pop(name).wait()
+            if wiped:
+                shutil.rmtree(self.folder / name)
+
+    def command(self, verb, *arguments):
+        argv = ["reshuffle", verb, self.address, *arguments]
+        return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+
+    def status(self):
+        return json.loads(wait_until(lambda: self.command("status", "--json").stdout, "the master answers"))
+
+    def await_advice(self, words):
+        wait_until(lambda: words in (self.status()["next"]["blocked"] or ""), f"status says {words}")
+
+    def await_log(self, name, words):
+        wait_until(lambda: words in (self.folder / f"{name}.log").read_text(), f"{name} says {words}")
+
+    def epoch(self, epoch, timeout=PATIENCE_S):
+        def ask(name):
+            return reshuffle.connect(self.folder / name / "worker.sock", timeout=PATIENCE_S).epoch(
+                epoch, timeout
+            )
+
+        return dict(zip(WORKERS, in_parallel(ask, WORKERS), strict=True))
+
+    def found(self, *flags):
+        self.master("--job", "a", "--corpus", "corpus", *flags)
+        self.followers("--job", "a")
+        assert self.command("init").returncode == 0
+        return self.epoch(0)
+
+
+@pytest.fixture
+def nodes(tmp_path, corpus, folder):
+    nodes = Nodes(tmp_path)
+    yield nodes
+    nodes.stop(*nodes.processes)
+    for log in tmp_path.glob("*.log"):
+        print(log.name, log.read_text()[-3000:])
+
+
+@pytest.fixture(params=["a file", "etcd"])
+def ledger(request, tmp_path):
+    """A master's flags for it."""
+    if request.param == "a file":
+        return []
+    etcd = Etcd(tmp_path / "etcd")
+    request.addfinalizer(etcd.kill)
+    return ["--etcd", etcd.url]
+
+
+def test_a_named_job_begins_only_by_init_and_is_never_begun_again(nodes, corpus):
+    assert_whole(nodes.found(), corpus)
+    run = nodes.status()["run"]
+    assert nodes.command("init").stdout == "the job a is in epoch 0\n"
+    assert (nodes.status()["job"], nodes.status()["run"]) == ("a", run)
+
+    nodes.stop("m0", *WORKERS, wiped=True)
+    nodes.master("--job", "a", "--corpus", "corpus")
+    nodes.followers("--job", "a")
+    nodes.await_advice(f"`reshuffle init {nodes.address}`")
+    with pytest.raises(reshuffle.Timeout):
+        nodes.epoch(0, timeout=0.5)
+
+
+def test_init_may_come_before_the_workers_and_outlasts_a_restart(nodes, corpus, ledger):
+    nodes.master("--job", "a", "--corpus", "corpus", *ledger)
+    assert "begins once" in nodes.command("init").stdout
+    nodes.master("--job", "a", "--corpus", "corpus", *ledger)
+    nodes.followers()
+    assert_whole(nodes.epoch(0), corpus)
+
+
+def test_a_master_of_another_name_gets_no_node_though_all_its_settings_agree(nodes, corpus):
+    nodes.found()
+    nodes.stop("m0", wiped=True)
+    nodes.master("--job", "b", "--corpus", "corpus")
+    assert nodes.command("init").returncode == 0
+    nodes.start("worker", "w1", "--master", nodes.address, "--dir", "w1")  # its folder has the name
+    for name in ("s0", *WORKERS):
+        nodes.await_log(name, "another job")
+    assert nodes.status()["run"] is None
+    nodes.stop("m0", wiped=True)
+    nodes.master("--job", "a", "--corpus", "corpus")
+    assert_whole(nodes.epoch(1), corpus)
+
+
+def test_a_replacement_master_needs_only_the_name_and_refuses_flags_that_contradict_its_record(nodes, corpus):
+    nodes.found("--seed", 7, "--spare", 1)
+    nodes.stop("m0", wiped=True)
+    nodes.master("--job", "a")
+    assert_whole(nodes.epoch(1), corpus)
+    assert (nodes.status()["spec"]["seed"], nodes.status()["spec"]["spare"]) == (7, 1)
+
+    write_corpus(nodes.folder / "other", 50)
+    for flags in ("--job b", "--job a --seed 0", "--job a --scheme ring", "--job a --corpus other"):
+        nodes.master(*flags.split())
+        assert nodes.processes["m0"].wait(PATIENCE_S) == 2
+        assert "belongs to another job" in (nodes.folder / "m0.log").read_text().splitlines()[-1]
+
+
+def test_init_gives_an_unnamed_job_its_name_and_keeps_its_record_and_disks(nodes, corpus, ledger):
+    nodes.master("--corpus", "corpus", *ledger)
+    nodes.followers()
+    keys = list(nodes.epoch(3)["w0"].keys)
+    assert "needs no `init`" in nodes.command("init").stderr
+    run = nodes.status()["run"]
+
+    nodes.master("--job", "a", "--corpus", "corpus", *ledger)
+    nodes.followers("--job", "a")
+    nodes.stop("s0")
+    assert nodes.command("init").returncode == 0
+    parts = nodes.epoch(3)
+    assert_whole(parts, corpus)
+    assert list(parts["w0"].keys) == keys
+    wait_until(lambda: nodes.status()["job"] == "a", "the job has its name")
+    assert (nodes.status()["run"], [it["epoch"] for it in nodes.status()["epochs"]]) == (run, [3])
+
+
+def test_init_adopts_no_unnamed_job_of_another_corpus(nodes):
+    nodes.master("--corpus", "corpus")
+    nodes.followers()
+    nodes.epoch(0)
+    nodes.stop("m0", wiped=True)
+    write_corpus(nodes.folder / "other", 50)
+    nodes.master("--job", "b", "--corpus", "other")
+    nodes.followers("--job", "b")
+    nodes.command("init")
+    for epoch in (0, 1):
+        with pytest.raises(reshuffle.Timeout):
+            nodes.epoch(epoch, timeout=1.5)
+
+
+def test_init_is_refused_until_the_corpus_can_be_indexed(nodes, corpus):
+    away = (nodes.folder / "corpus").rename(nodes.folder / "away")
+    nodes.master("--job", "a", "--corpus", "corpus")
+    nodes.followers("--job", "a")
+    nodes.await_advice("sender s0 has no samples")
+    done = nodes.command("init")
+    assert done.returncode == 2
+    assert "does not exist" in done.stderr
+    away.rename(nodes.folder / "corpus")
+    wait_until(lambda: nodes.command("init").returncode == 0, "the master has indexed it")
+    assert_whole(nodes.epoch(0), corpus)
+
+
+def test_a_worker_with_several_masters_needs_a_name_from_its_flags_or_its_folder(nodes, corpus):
+    flags = ("--master", f"{nodes.address},127.0.0.1:{free_port()}", "--dir", "w1")
+    nodes.start("worker", "w1", *flags)
+    assert nodes.processes["w1"].wait(PATIENCE_S) == 2
+    nodes.await_log("w1", "--job NAME")
+    nodes.found()
+    nodes.start("worker", "w1", *flags)
+    assert_whole(nodes.epoch(1), corpus)
+
+
+def test_up_names_its_job_once_and_then_remembers_the_name(up, corpus, tmp_path):
+    with up(2) as unnamed:
+        unnamed.epoch(3)
+        run = unnamed.status()["run"]
+    for flags in (("--job", "a"), ()):
+        with Cluster(tmp_path / "corpus", unnamed.run, 2, *flags) as named:
+            assert [named.status()[field] for field in ("job", "run", "epoch")] == ["a", run, 3]
+            assert_whole(named.epoch(3), corpus)
+    with pytest.raises(AssertionError, match="belongs to the job a"):
+        Cluster(tmp_path / "corpus", unnamed.run, 2, "--job", "b")
