@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import json
 import pickle
 import shutil
 import signal
@@ -58,21 +59,30 @@ def test_a_trainer_that_asked_for_the_next_epoch_can_go_back_to_the_current(up, 
 
 
 def go_back_during_a_release(cluster, disks, workers, restarted=()):
-    """The master dies as it saves the release of epoch 1, and completes it after these have gone back."""
+    """The master dies once it has proposed epoch 1, and completes the release after these have gone back."""
+    folder = Path(cluster.nodes["m0"]["dir"]).resolve()
+
+    def saved():
+        with contextlib.suppress(ValueError):  # The master is writing it.
+            return json.loads((folder / "job.json").read_text())
+
+    def has_saved_all():
+        epochs = (it := saved()) and it["logbook"]["epochs"]
+        return epochs and epochs[0]["payload_bytes"]
+
+    def has_proposed():
+        return (it := saved()) and it["holder"]["record"]["payload"]["release"]["epoch"] == 1
+
     cluster.epoch(0)
-    wait_until(lambda: cluster.status()["epochs"][0]["payload_bytes"], "the master has no more to save")
-    is_saving, is_dead = threading.Event(), threading.Event()
-
-    def stall(*_):
-        is_saving.set()
-        is_dead.wait(PATIENCE_S)
-
-    with disks.intercepting_syncs(Path(cluster.nodes["m0"]["dir"]).resolve(), stall):
-        for worker in cluster.workers:
-            assert_waits(cluster, worker, 1)
-        assert is_saving.wait(PATIENCE_S)
+    wait_until(has_saved_all, "the master has no more to save")
+    *others, last = cluster.workers
+    for worker in others:
+        assert_waits(cluster, worker, 1)
+    with disks.intercepting_syncs(folder, lambda *_: cluster.signal(others[-1], signal.SIGSTOP)):
+        assert_waits(cluster, last, 1)
+        wait_until(has_proposed, "the master has proposed the release")
         cluster.signal("m0", signal.SIGKILL)
-        is_dead.set()
+    cluster.signal(others[-1], signal.SIGCONT)
     parts = cluster.epoch(0, workers)
     for worker in restarted:
         cluster.kill(worker)

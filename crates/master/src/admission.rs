@@ -21,7 +21,10 @@ impl Master {
                     RoleInfo::Worker(_) if !self.council.hear_claimed_term(Some(&name), term_seen) => {
                         out.close(link)
                     }
-                    RoleInfo::Worker(info) => {
+                    RoleInfo::Worker(mut info) => {
+                        if self.director.link_of(&name).is_some() {
+                            self.council.update_namesake(link, &mut info.holder.record, out);
+                        }
                         self.is_listed_first |= info.dialled == 0;
                         self.director.admit_or_challenge(now, link, name, incarnation, info, out)
                     }

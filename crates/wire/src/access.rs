@@ -132,9 +132,11 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Vote(_) => ACT_AS_WORKER,
         ToMaster::AskLedger { .. } | ToMaster::Ballot(_) => ACT_AS_MASTER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,
-        ToMaster::Sender(_) | ToMaster::AskCorpus { .. } | ToMaster::Sent { .. } | ToMaster::SenderTallies(_) | ToMaster::NextPage => {
-            ACT_AS_SENDER
-        }
+        ToMaster::Sender(_)
+        | ToMaster::AskCorpus { .. }
+        | ToMaster::Sent { .. }
+        | ToMaster::SenderTallies(_)
+        | ToMaster::NextPage => ACT_AS_SENDER,
         ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::Init

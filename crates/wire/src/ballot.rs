@@ -21,7 +21,8 @@ pub enum ToHolder {
     Ask(RunId, BallotNumber),
     /// Answered by `Saved`.
     Propose(Arc<Patch>),
-    /// To a ledger that has saved the proposal. Workers learn of a commit from their next directive.
+    /// To a ledger that has saved the proposal, or a worker whose name is taken. Other workers learn of a commit from
+    /// their next directive.
     Commit(Arc<Patch>),
 }
 

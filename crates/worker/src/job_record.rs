@@ -111,7 +111,7 @@ impl RecordKeeper {
                 self.holder.accept(self.apply(&patch)?).ok()?;
                 FromHolder::Saved(patch.number())
             }
-            ToHolder::Commit(_) => return None,
+            ToHolder::Commit(patch) => return self.learn(&patch).map(drop),
         };
         self.vote = Some((vote, Awaits::NextSave));
         self.waiting_since.get_or_insert(now);

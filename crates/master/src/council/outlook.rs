@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use reshuffle_agreement::{Grounds, Quorum, Word};
-use reshuffle_node::{LinkId, Time};
+use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
-use reshuffle_wire::patch::Patch;
+use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
 
 use super::{Council, peers::PeerKind, remote::Remote};
 
@@ -133,6 +133,17 @@ impl Council {
             .get(&link)
             .zip(self.current())
             .is_some_and(|(remote, record)| remote.is_listed_in(record))
+    }
+
+    /// Tells the current record to a process whose name another has. If it was replaced, it then knows that it has no vote,
+    /// also at a master that has lost its ledger.
+    pub fn update_namesake(&mut self, link: LinkId, held: &mut Option<RecordLabel>, out: &mut Outbox) {
+        let is_behind = held.as_ref().zip(self.current()).is_some_and(|(held, ours)| {
+            held.run == ours.run && held.number < ours.number && ours.is_committed
+        });
+        if is_behind && let Some(patch) = self.records.patch_to_current(held) {
+            self.send(link, ToHolder::Commit(patch), out);
+        }
     }
 
     /// The current record, for the worker on this link.
