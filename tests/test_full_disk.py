@@ -3,7 +3,7 @@
 import errno
 import itertools
 import shutil
-import subprocess
+import signal
 from pathlib import Path
 
 import pytest
@@ -84,11 +84,13 @@ def test_a_heavy_tail_keeps_the_default_budget_of_a_slice_and_the_spare(up, tmp_
     assert bytes_in(folder_of(cluster, "w0")) <= heaviest_slice + spare + bookkeeping
 
 
-def add_unconfirmed(cluster, name):
-    """While no quorum is there, the master makes the change, and the command waits."""
-    with subprocess.Popen([cluster.program, "members", cluster.run, "add", name]) as command:
-        wait_until(lambda: name in cluster.status()["members"], f"{name} is a member")
-        command.kill()
+def wipe_as_another_joins(cluster, wiped, joiner):
+    """The joiner takes no room until the other's folder is gone."""
+    cluster.signal(joiner, signal.SIGSTOP)
+    cluster.command("members", "add", joiner)
+    cluster.kill(wiped)
+    shutil.rmtree(folder_of(cluster, wiped))
+    cluster.signal(joiner, signal.SIGCONT)
 
 
 def test_a_wipe_during_a_join_needs_room_for_one_epoch_only(up, disks, large_corpus, tmp_path):
@@ -97,9 +99,7 @@ def test_a_wipe_during_a_join_needs_room_for_one_epoch_only(up, disks, large_cor
         cluster.command("members", "remove", "w2")
         keys = cluster.epoch(0, ["w0", "w1"])["w1"].keys
         disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
-        cluster.kill("w1")
-        shutil.rmtree(folder_of(cluster, "w1"))
-        add_unconfirmed(cluster, "w2")
+        wipe_as_another_joins(cluster, "w1", "w2")
         cluster.restart("w1")
         for name in ["w0", "w2"]:
             with pytest.raises(reshuffle.Timeout):
@@ -116,9 +116,7 @@ def test_a_joiner_makes_way_for_a_wiped_worker_while_another_still_reads(up, dis
         cluster.command("members", "remove", "w2")
         keys = {name: it.keys for name, it in cluster.epoch(0, ["w0", "w1"]).items()}
         disks.set_capacity(cluster.run.resolve(), corpus_bytes * 107 // 100)
-        cluster.kill("w1")
-        shutil.rmtree(folder_of(cluster, "w1"))
-        add_unconfirmed(cluster, "w2")
+        wipe_as_another_joins(cluster, "w1", "w2")
         wait_until(lambda: cluster.worker_status("w2")["ready"], "w2 holds its third")
         cluster.restart("w1")
         for name in ["w1", "w0"]:

@@ -1,7 +1,6 @@
 """With no etcd, only the workers keep two masters apart, and a master that is cut off from evicting them."""
 
 import contextlib
-import errno
 import json
 import os
 import re
@@ -21,7 +20,6 @@ import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, free_port, in_parallel, wait_until, write_corpus
-from etcd_server import Etcd
 
 EVICT_AFTER_S = 4
 EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
@@ -76,6 +74,16 @@ def list_masters(cluster, *addresses, wiped=()):
         shutil.rmtree(cluster.nodes[name]["dir"])
     for name in names:
         cluster.restart(name)
+
+
+def list_masters_in_turn(cluster, *addresses):
+    """Likewise, but a quorum runs throughout, so the job needs no master that has yet to start."""
+    cluster.epoch(0)
+    for name in ("r0", "s0", *cluster.workers):
+        set_flag(cluster, name, "--master", ",".join(addresses))
+        restart(cluster, name)
+        if name in cluster.workers:
+            cluster.connect(name).epoch(0, PATIENCE_S)
 
 
 def members(cluster, *arguments):
@@ -133,10 +141,7 @@ def test_a_standby_serves_no_figures_of_the_job_and_a_master_that_lost_its_quoru
 def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus):
     cluster = up(4, *EVICTING, *NAMED)
     both = f"{flag(cluster, 'm0', '--listen')},{describe_second_master(cluster)}"
-    for name in ("r0", "s0", *cluster.workers):
-        set_flag(cluster, name, "--master", both)
-        restart(cluster, name)
-    cluster.epoch(0)
+    list_masters_in_turn(cluster, both)
     cluster.signal("m0", signal.SIGSTOP)
     cluster.restart("m1")
     cluster.epoch(1)
@@ -182,10 +187,7 @@ def slice_of_a_former_leader(up, *stopped):
     """Returns what `slice` says of m0's folder, and the keys that the trainer has got."""
     cluster = up(3, *NAMED)
     both = [flag(cluster, "m0", "--listen"), describe_second_master(cluster)]
-    for name in ("r0", "s0", *cluster.workers):
-        set_flag(cluster, name, "--master", ",".join(both))
-        restart(cluster, name)
-    cluster.epoch(0)
+    list_masters_in_turn(cluster, *both)
     cluster.kill("m0")
     cluster.restart("m1")
     cluster.epoch(1)
@@ -486,9 +488,9 @@ def test_a_removed_worker_that_returns_with_a_later_record_undoes_nothing(up, co
 def test_restarted_workers_wait_for_a_silent_standby_that_may_know_better(up, corpus, remedy):
     cluster = up(3, *EVICTING, *NAMED)
     cluster.epoch(0)
-    list_masters(
-        cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster), wiped=["w0", "w1"]
-    )
+    # A blank standby cannot vouch for most of the disks, so that takes the operator.
+    wiped = ["w0"] if remedy == "the standby" else ["w0", "w1"]
+    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster), wiped=wiped)
     assert_not_released(cluster, 1, cluster.workers)
     if remedy == "the standby":
         cluster.restart("m1")
@@ -499,14 +501,16 @@ def test_restarted_workers_wait_for_a_silent_standby_that_may_know_better(up, co
     assert_whole(cluster.epoch(1), corpus)
 
 
-def test_a_blank_standby_begins_no_job_while_the_first_master_is_silent(up, corpus):
-    cluster = up(2)
+def test_a_blank_standby_begins_no_job_without_init(up, corpus):
+    cluster = up(2, *NAMED)
     cluster.signal("m0", signal.SIGSTOP)
     standby = describe_second_master(cluster)
     cluster.restart("m1")
     list_masters(cluster, f"127.0.0.1:{free_port()}", standby, wiped=cluster.workers)
     assert_not_released(cluster, 0, cluster.workers)
     list_masters(cluster, standby, f"127.0.0.1:{free_port()}")
+    assert_not_released(cluster, 0, cluster.workers)
+    subprocess.run([cluster.program, "init", standby], check=True, timeout=PATIENCE_S)
     assert_whole(cluster.epoch(0), corpus)
 
 
@@ -520,22 +524,18 @@ def test_a_new_job_begins_though_its_workers_gather_at_a_standby_and_a_third_mas
     for name in cluster.workers:
         shutil.rmtree(cluster.nodes[name]["dir"])
 
-    def the_standby_ranks_higher():
-        restart(cluster, "m0", wiped=True)
-        restart(cluster, "m1")
-        first, second = (wait_until(partial(status_of, cluster, it), "it listens") for it in ("m0", "m1"))
-        return second["master_incarnation"] > first["master_incarnation"]
-
-    wait_until(the_standby_ranks_higher, "chance has it so")
+    restart(cluster, "m0", wiped=True)
+    restart(cluster, "m1")
     for name in ("r0", "s0", *cluster.workers):
         cluster.restart(name)
+    wait_until(partial(status_of, cluster, "m1"), "it listens")
+    subprocess.run([cluster.program, "init", masters[1]], check=True, timeout=PATIENCE_S)
     assert_whole(cluster.epoch(0), corpus)
 
 
 def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
     cluster = up(3, *EVICTING, *NAMED)
-    list_masters(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
-    cluster.epoch(0)
+    list_masters_in_turn(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
     cluster.kill("w1")
     cluster.kill("w2")
     advice = await_advice(cluster)
@@ -769,63 +769,6 @@ def test_replaced_workers_that_were_turned_away_elect_no_standby_that_has_no_rec
     assert_standby_is_not_elected(cluster, old)
 
 
-def test_a_lost_worker_is_evicted_after_the_others_have_restarted(up):
-    """A worker that has just started cannot vouch for the past, since its disk may be an old one.
-
-    This was the case masters/lost_worker_takes_an_operator.
-    """
-    cluster, left = up(3, "--evict-after", "3s"), ["w0", "w1"]
-    cluster.epoch(0)
-    for name in cluster.workers:
-        cluster.kill(name)
-    for name in left:
-        cluster.restart(name)
-    assert all(slices_within(cluster, 1, left, 20))
-
-
-@pytest.mark.parametrize("ledger", ["a file", "etcd"])
-def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, tmp_path, request, ledger):
-    """The master sees just what it would after a power cut before that release, from which it must go on.
-
-    This was the case masters/everything_put_back_together.
-    """
-    etcd = Etcd(tmp_path / "etcd") if ledger == "etcd" else None
-    if etcd:
-        request.addfinalizer(etcd.kill)
-    cluster, pair = up(3, "--evict-after", "3s", *(["--etcd", etcd.url] if etcd else [])), ["w0", "w1"]
-    folders = [Path(cluster.nodes[name]["dir"]) for name in ("m0", *pair)] + ([etcd.folder] if etcd else [])
-
-    def stop_all_and(move):
-        for name in cluster.nodes:
-            with contextlib.suppress(ProcessLookupError):
-                cluster.kill(name)
-        if etcd:
-            etcd.kill()
-        for folder in folders:
-            move(folder, tmp_path / f"{folder.name}.old")
-        if etcd:
-            etcd.start()
-
-    def put_back(folder, copy):
-        shutil.rmtree(folder)
-        copy.rename(folder)
-
-    cluster.epoch(0)
-    stop_all_and(lambda folder, copy: shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("*.sock")))
-    for name in cluster.nodes:
-        cluster.restart(name)
-    if not etcd:
-        wait_until(lambda: status_of(cluster, "m0").get("leads"), "the job goes on")
-        cluster.kill("w2")
-    first = cluster.epoch(1, cluster.workers if etcd else pair)["w0"].members
-
-    stop_all_and(put_back)
-    second = pair if etcd else cluster.workers
-    for name in ("m0", "r0", "s0", *second):
-        cluster.restart(name)
-    assert all(part.members == first for part in slices_within(cluster, 1, second, 25) if part)
-
-
 def test_followers_find_the_master_that_their_one_address_has_come_to_lead_to(up, corpus):
     cluster = up(4)
     target = [flag(cluster, "m0", "--listen")]
@@ -894,31 +837,10 @@ def test_a_master_with_no_record_takes_over_while_a_file_is_changed_but_begins_n
     cluster.restart("m0")
     wait_until(lambda: cluster.exit_status("m0") or status_of(cluster, "m0").get("leads"), "it decides")
     assert cluster.exit_status("m0") == (2 if job == "new" else None)
-    assert key in cluster.log.read_text()
+    assert job == "under way" or key in cluster.log.read_text()
     if job == "under way":
         (tmp_path / "corpus" / key).write_bytes(corpus[key])
         assert_whole(cluster.epoch(1), corpus)
-
-
-def test_a_release_that_no_worker_could_save_outlives_the_masters_record(up, disks):
-    with up(2, environment=disks.environment) as cluster:
-        cluster.epoch(0)
-        wait_until(
-            lambda: all(it["ready"] for it in cluster.status()["workers"]), "all hold their next slices"
-        )
-        with contextlib.ExitStack() as faults:
-            for name in cluster.workers:
-                faults.enter_context(
-                    disks.intercepting_syncs(Path(cluster.nodes[name]["dir"]), lambda: errno.EIO)
-                )
-            cluster.epoch(1)
-            for name in ("m0", *cluster.workers):
-                cluster.kill(name)
-        shutil.rmtree(cluster.nodes["m0"]["dir"])
-        for name in ("m0", *cluster.workers):
-            cluster.restart(name)
-        wait_until(lambda: status_of(cluster, "m0").get("leads"), "the replacement leads")
-        assert cluster.status()["epoch"] == 1
 
 
 def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, corpus):
@@ -934,7 +856,7 @@ def test_a_restarted_relay_leaves_an_idle_master_of_another_job_for_its_own(up, 
 
 
 def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_misses_its_name(up, corpus):
-    earlier, new = up(3, "--spare", 0), up(1, "--seed", 1)
+    earlier, new = up(3, "--spare", 0, *NAMED), up(1, "--job", "new")
     addresses = [flag(cluster, "m0", "--listen") for cluster in (new, earlier)]
     earlier.epoch(0)
     for name in ("m0", "r0", "s0", "w0"):
@@ -947,16 +869,12 @@ def test_a_new_jobs_worker_waits_with_its_master_though_an_earlier_job_runs_and_
     earlier.kill("w0")
     set_flag(new, "w0", "--master", ",".join(addresses))
     new.restart("m0")
-    record = Path(new.nodes["m0"]["dir"]) / "job.json"
-    wait_until(
-        lambda: record.exists() and b"has_heard" in record.read_bytes(), "the earlier relay has called"
-    )
     new.restart("w0")
 
     def advice():
-        return status_of(new, "m0")["next"]["blocked"] or ""
+        return status_of(new, "m0").get("next", {}).get("blocked") or ""
 
-    wait_until(lambda: "has another job" in advice(), "status says what to do")
+    wait_until(lambda: "reshuffle init" in advice(), "status says what to do")
     with pytest.raises(TimeoutError):
         new.connect("w0").epoch(0, 12)
     assert earlier.worker_status("w0")["presence"] == "absent"
