@@ -28,6 +28,7 @@ use reshuffle_program::{
     flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
     indexing, logging,
+    pinning::ManifestPlace,
     process::{NodeEntry, Process},
     settings,
 };
@@ -69,6 +70,7 @@ impl Cluster {
     pub fn start(
         dir: &Path,
         corpus: &CorpusSpec,
+        given_manifest: Option<&ManifestPlace>,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
@@ -85,14 +87,16 @@ impl Cluster {
         let workers_before = folder.worker_count().or(described);
         let stored_name = folder.records().find_map(|record| record.name);
         let name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
-        let corpus = &folder.with_staging(corpus);
-        let manifest = folder.index(corpus)?;
+        let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
+        let manifest = folder.index(&folder.with_staging(corpus), given_manifest, is_named)?;
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
             folder.path.display()
         );
-        indexing::stage(corpus, &manifest)?;
+        let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
+        indexing::note_as_chosen(&folder.manifest());
+        indexing::stage_all(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {
@@ -141,7 +145,8 @@ impl Cluster {
         let count = nodes.workers.names().len();
         if workers_before != Some(count) && !(status.members == nodes.workers && (is_new || status.leads)) {
             let add = nodes.workers.names().to_vec();
-            let remove = status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
+            let remove =
+                status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
             // If we are stopped now, the membership is that of no number, and the next start sets it.
             cluster.folder.save_worker_count(0)?;
             // We hold the folder, so no other node of the job runs.
@@ -157,12 +162,7 @@ impl Cluster {
     }
 
     /// Starts the first master, and the standbys once it has accepted the job.
-    fn start_masters(
-        &mut self,
-        corpus_args: &[String],
-        job: &JobFlags,
-        nodes: &NodeFlags,
-    ) -> Result<()> {
+    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
@@ -179,7 +179,10 @@ impl Cluster {
         let spec = job.spec(&self.manifest);
         let accepted = self.await_status(|status| status.spec.is_some()).and_then(|status| {
             let run = self.folder.path.display();
-            ensure!(status.spec == Some(spec), "etcd has another job for {run}; put its corpus back, or give a new --dir");
+            ensure!(
+                status.spec == Some(spec),
+                "etcd has another job for {run}; put its corpus back, or give a new --dir"
+            );
             Ok(())
         });
         accepted.inspect_err(|_| {
@@ -218,7 +221,8 @@ impl Cluster {
         self.await_status(|status| {
             let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
             present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count() >= usize::from(nodes.senders) + usize::from(relays)
+                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count()
+                    >= usize::from(nodes.senders) + usize::from(relays)
                 && masters.iter().all(|master| TcpStream::connect(master).is_ok())
         })
     }
