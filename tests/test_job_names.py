@@ -83,10 +83,11 @@ def nodes(tmp_path, corpus, folder):
 def ledger(request, tmp_path):
     """A master's flags for it."""
     if request.param == "a file":
-        return []
+        yield []
+        return
     etcd = Etcd(tmp_path / "etcd")
-    request.addfinalizer(etcd.kill)
-    return ["--etcd", etcd.url]
+    yield ["--etcd", etcd.url]
+    etcd.kill()
 
 
 def test_a_named_job_begins_only_by_init_and_is_never_begun_again(nodes, corpus):

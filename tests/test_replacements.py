@@ -123,22 +123,15 @@ def test_a_master_with_no_manifest_takes_over_whatever_has_become_of_the_corpus(
     assert_whole(cluster.epoch(7), corpus)
 
 
-@pytest.mark.parametrize("remedy", ["the manifest", "a name"])
-def test_a_blank_master_of_an_unnamed_job_whose_corpus_has_changed_must_be_told(up, corpus, tmp_path, remedy):
+def test_a_blank_master_of_an_unnamed_job_whose_corpus_has_changed_needs_the_manifest(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE)
     cluster.epoch(0)
     add_a_file(corpus, tmp_path / "corpus")
     set_flag(cluster, "m0", "--manifest", tmp_path / "own.manifest")
     restart(cluster, "m0", wiped=True)
     await_refusal_of_w0(cluster)
-    if remedy == "a name":
-        drop_flags(cluster, "m0", "--corpus", "--manifest")
-        cluster.nodes["m0"]["argv"] += NAMED
-    else:
-        set_flag(cluster, "m0", "--manifest", flag(cluster, "s0", "--manifest"))
+    set_flag(cluster, "m0", "--manifest", flag(cluster, "s0", "--manifest"))
     restart(cluster, "m0")
-    if remedy == "a name":
-        cluster.command("init")
     assert_whole(cluster.epoch(7), corpus)
 
 

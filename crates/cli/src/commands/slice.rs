@@ -50,7 +50,10 @@ pub fn run(args: Args) -> Result<()> {
     let own_manifests = args.run.own_manifests()?;
     let path = own_manifests.into_iter().find(is_the_jobs);
     let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
-    ensure!(args.manifest.is_some() || !path.as_os_str().is_empty(), "the master was given no corpus; give --manifest");
+    ensure!(
+        args.manifest.is_some() || !path.as_os_str().is_empty(),
+        "the master was given no corpus; give --manifest"
+    );
     let place = args.manifest.unwrap_or(ManifestPlace::Path(path));
     let manifest = place.open_existing()?;
     ensure!(manifest.digest() == spec.corpus, "{place} is not this job's manifest; give --manifest");

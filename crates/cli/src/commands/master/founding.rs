@@ -81,6 +81,9 @@ impl Indexer {
         if logged != Some(error.to_string()) {
             tracing::warn!("this master can take a job over, but cannot begin one: {error}");
         }
-        State::Failed { began, retry_at: Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT }
+        State::Failed {
+            began,
+            retry_at: Instant::now() + TRY_AGAIN_AFTER + began.elapsed() * REST_FOR_EACH_SECOND_SPENT,
+        }
     }
 }
