@@ -1,5 +1,6 @@
 """Standby masters, elected through a real etcd, while masters and etcd fail under asking trainers."""
 
+import base64
 import json
 import os
 import shutil
@@ -17,7 +18,7 @@ from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, w
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
-from test_two_masters import await_advice, describe_copy, list_masters, set_flag, slices_within
+from test_two_masters import await_advice, describe_copy, list_masters, set_flag, slices_within, status_of
 
 
 @pytest.fixture
@@ -308,7 +309,7 @@ def test_a_standby_with_the_record_of_another_run_takes_the_right_one_over(job, 
     job.kill("m2")
     job.kill("m0")
     assert_whole(job.epoch(2), corpus)
-    assert history(job) == [0, 1, 2]
+    assert [it["epoch"] for it in status_of(job, "m1")["epochs"]] == [0, 1, 2]
 
 
 def test_a_disk_that_hangs_does_not_cost_the_leader_its_lease(up, etcd, corpus, disks):
@@ -458,11 +459,21 @@ def test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd(up, etcd, corp
 def test_a_long_history_costs_etcd_little_and_is_put_back_after_a_wipe(up, etcd):
     cluster = up(1, "--etcd", etcd.url)
     worker = cluster.connect("w0")
-    for epoch in range(150):
+    for epoch in range(149):
         worker.epoch(epoch, PATIENCE_S)
-    revision = etcd.revision()
-    pairs = json.loads(etcd.ctl("get", "--prefix", "/reshuffle/", "--write-out", "json"))["kvs"]
-    assert sum(len(pair["value"]) for pair in pairs if pair["mod_revision"] == revision) < 1000
+    before = etcd.revision()
+    worker.epoch(149, PATIENCE_S)
+    wait_until(lambda: etcd.value(f"/epochs/{150:020}"), "the commit is saved")
+
+    def bytes_written(revision):
+        pairs = json.loads(etcd.ctl("get", "--prefix", "/reshuffle/", "--rev", revision, "-w", "json"))["kvs"]
+        return sum(len(base64.b64decode(it["value"])) for it in pairs if it["mod_revision"] == revision)
+
+    # The commit before, this release's proposal and its commit.
+    saves = [bytes_written(revision + 1) for revision in range(before, etcd.revision())]
+    print(saves)
+    assert len(saves) <= 4
+    assert max(saves) < 1000
 
     etcd.wipe()
     etcd.start()

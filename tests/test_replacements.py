@@ -314,7 +314,7 @@ def test_a_node_with_no_manifest_outlasts_a_shard_that_is_copied_again(up, corpu
 
 
 def test_a_master_whose_corpus_has_changed_does_not_hold_up_another_after_a_power_cut(up, corpus, tmp_path):
-    cluster = up(3)
+    cluster = up(3, *NAMED)
     cluster.epoch(0)
     standby = describe_second_master(cluster)
     cluster.restart("m1")
@@ -572,7 +572,10 @@ def test_a_node_with_no_manifest_outlasts_an_outage_of_the_store(up, folder, tmp
         set_flag(cluster, name, "--manifest", tmp_path / "own.manifest")
         server.tamper = lambda *_: (503, b"", {})
         restart(cluster, name, wiped)
-        await_a_wait_or_exit(cluster, name)
+        if name == "m0" and not wiped:
+            assert exits_or_leads(cluster) == "leads"
+        else:
+            wait_until(lambda: f"waiting for {server.url}" in cluster.log.read_text(), f"{name} says so")
         server.tamper = honest
         assert_goes_on(cluster, name, corpus)
 

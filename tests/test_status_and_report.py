@@ -62,7 +62,11 @@ def long_job(up):
     log["epochs"] = [{**log["epochs"][0], "serial": n + 1, "epoch": n} for n in range(500, 2500)]
     text = "worker w1: <script>\x1b[2J"
     log["events"] = [{"unix_s": 0, "serial": 12 * n, "kind": "fault", "text": text} for n in range(200)]
-    path.write_text(json.dumps(record))
+    # The format of 0.1.0 has no checksum, so the release can be moved on to match.
+    state = record["holder"]["record"]["payload"]
+    state["release"] |= {"serial": 2500, "epoch": 2499}
+    state["roster"] |= {"run": 1, "term": 1}
+    path.write_text(json.dumps({"version": 2, "term": 1, "state": state, **log}))
     return cluster
 
 

@@ -81,9 +81,10 @@ pub struct Args {
     #[command(flatten)]
     metrics: MetricsFlag,
     #[command(flatten)]
-    job: JobFlags,
-    #[command(flatten)]
     given: GivenFlags,
+    // After `given`, since parsing these takes them out of the matches.
+    #[command(flatten)]
+    job: JobFlags,
     #[command(flatten)]
     security: SecurityFlags,
 }

@@ -34,8 +34,8 @@ pub struct Candidate {
     copied_at: Option<Instant>,
     /// No other master has saved since this one led, so its copy is the latest.
     led_last: bool,
-    /// Set while etcd has neither a leader nor the record.
-    vacant_since: Option<Instant>,
+    /// When etcd was first found to have lost the record, while it lacks that.
+    blank_since: Option<Instant>,
 }
 
 /// Why one attempt at the lead failed.
@@ -64,7 +64,7 @@ impl Candidate {
         corpus: Option<CorpusPaths>,
         copy: FolderCopy,
     ) -> Self {
-        Self { etcd, name, launch, corpus, copy, copied_at: None, led_last: false, vacant_since: None }
+        Self { etcd, name, launch, corpus, copy, copied_at: None, led_last: false, blank_since: None }
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, or one that
@@ -97,17 +97,15 @@ impl Candidate {
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self, check: Check) -> Result<Option<Leadership>, Failure> {
-        let vacant_since = self.vacant_since.take().unwrap_or_else(Instant::now);
         let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
-        if self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
+        if leader.is_none() || self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
             self.check_and_copy(check)?;
         }
         if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
             return Ok(None);
         }
         // After a wipe the last leader has the best copy, so it is given time to come first.
-        if !self.led_last && vacant_since.elapsed() < LEASE && self.lost_record(&self.read()?.1).is_some() {
-            self.vacant_since = Some(vacant_since);
+        if !self.led_last && self.blank_since.is_some_and(|since| since.elapsed() < LEASE) {
             return Ok(None);
         }
         let lease = Lease::claim(&self.etcd, &self.name, self.launch, leader);
@@ -127,6 +125,7 @@ impl Candidate {
         check(&saved).map_err(Failure::Fatal)?;
         saved.logbook.corpus = self.corpus.clone().unwrap_or(saved.logbook.corpus);
         let own = self.copy.saved().unwrap_or_default();
+        self.blank_since = self.lost_record(&saved).map(|_| self.blank_since.unwrap_or_else(Instant::now));
         self.led_last &= number_of(&saved) <= number_of(&own);
         if own != saved {
             self.copy.replace(saved);
