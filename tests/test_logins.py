@@ -3,7 +3,6 @@
 import hashlib
 import itertools
 import json
-import os
 import re
 import time
 from urllib.parse import parse_qs
@@ -14,7 +13,7 @@ from cluster import assert_whole, wait_until
 from test_bad_input import assert_refused
 from test_selection import indexed
 from test_throttling import Quota
-from web_store import serving
+from web_store import keep_logins_on, serving
 
 SAMPLES = {f"{number}.jpg": bytes([number]) * 900 for number in range(10)}
 OBJECTS = "bucket/{0..9}.jpg"
@@ -141,26 +140,9 @@ def cloud(folder, tmp_path, monkeypatch):
     for key, sample in SAMPLES.items():
         (folder / "bucket" / key).write_bytes(sample)
     (tmp_path / "home/.aws/sso/cache").mkdir(parents=True)
-    for name in [name for name in os.environ if name.startswith(("AWS_", "GOOGLE_"))]:
-        monkeypatch.delenv(name)
     with serving(folder) as server:
-        endpoints = [
-            "AWS_ENDPOINT_URL",
-            "AWS_EC2_METADATA_SERVICE_ENDPOINT",
-            "GOOGLE_BASE_URL",
-            "HTTPS_PROXY",
-        ]
-        services = {
-            f"AWS_ENDPOINT_URL_{name.upper()}": f"{server.url}/{name}" for name in ("sts", "sso", "sso_oidc")
-        }
-        others = {
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "GCE_METADATA_HOST": server.url.removeprefix("http://"),
-        }
-        export(
-            monkeypatch,
-            dict.fromkeys(endpoints, server.url) | services | others | {"HOME": tmp_path / "home"},
-        )
+        keep_logins_on(server, tmp_path / "home", monkeypatch)
+        export(monkeypatch, dict.fromkeys(["AWS_ENDPOINT_URL", "GOOGLE_BASE_URL"], server.url))
         yield Cloud(server, tmp_path / "home")
 
 

@@ -57,7 +57,7 @@ def test_bench_and_plan_take_the_settings(tmp_path, selected):
 
 @pytest.mark.parametrize(
     "other",
-    [(), ("--exclude", "/class1"), (*EXCLUDE, "--exclude", "absent"), (*EXCLUDE, "--format", "files")],
+    [(), ("--exclude", "/class1"), (*EXCLUDE, "--exclude", "/class1"), (*EXCLUDE, "--format", "jsonl")],
 )
 def test_a_restart_with_other_settings_is_refused(up, tmp_path, selected, other):
     cluster = up(2, *EXCLUDE)

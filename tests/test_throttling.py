@@ -9,7 +9,7 @@ import reshuffle
 from cluster import assert_whole, in_parallel, wait_until
 from launches import finish, train
 from test_selection import indexed, write_files
-from web_store import serving
+from web_store import keep_logins_on, serving
 
 KINDS = {
     "list": lambda request: "list" in request.path,
@@ -37,9 +37,10 @@ class Quota:
 
 
 @pytest.fixture
-def server(folder, monkeypatch):
+def server(folder, tmp_path, monkeypatch):
     """Stands in for every kind of store, with no login."""
     with serving(folder) as server:
+        keep_logins_on(server, tmp_path, monkeypatch)
         for name in ("AWS_ENDPOINT_URL", "GOOGLE_BASE_URL", "AZURE_STORAGE_ENDPOINT"):
             monkeypatch.setenv(name, server.url)
             monkeypatch.setenv(f"{name.partition('_')[0]}_SKIP_SIGNATURE", "true")
@@ -48,8 +49,12 @@ def server(folder, monkeypatch):
 
 
 @pytest.mark.parametrize("store", ["s3:/", "gs:/", "az:/", "web"])
-def test_each_kind_of_request_keeps_the_pause(server, folder, store):
+def test_each_kind_of_request_keeps_the_pause(server, folder, monkeypatch, store):
     write_files(folder, "bucket/a.jsonl jobs/other")
+    if store == "az:/":
+        server.signature = "sesame"
+        monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", "sig=sesame")
+        monkeypatch.delenv("AZURE_SKIP_SIGNATURE")
     root, corpus = (server.url, "bucket/a.jsonl") if store == "web" else (store, "bucket")
     server.interfere = quota = Quota(kind for name, kind in KINDS.items() if (store, name) != ("web", "list"))
     assert indexed(f"{root}/{corpus}", "--manifest", f"{root}/jobs/manifest")[0] == 1
@@ -81,7 +86,9 @@ def test_launches_outlast_more_refusals_than_a_request_has_retries(server, folde
         machines += site.launch(host, "--corpus", f"{server.url}/{status}/a.jsonl")
     # Some of a request's retries are spent in a pause, so the wait begins before all refusals are.
     for machine, status in zip(machines, statuses, strict=True):
-        wait_until(lambda log=machine.log: "waiting for http" in log.read_text(), "the retries are used up")
+        wait_until(
+            lambda log=machine.log: "waiting for the corpus" in log.read_text(), "the retries are used up"
+        )
         left[status] = 0
     in_parallel(lambda machine: train([machine], 0, {"a.jsonl#0": b'{"id": 12}'}), machines)
     finish(machines)
@@ -95,9 +102,10 @@ def test_a_sender_falls_silent_and_says_what_it_waits_for(server, folder, up):
     cluster.epoch(0)
     server.interfere = lambda request: refused.append(request.path) or (429, b"", {"Retry-After": 3000})
     with pytest.raises(reshuffle.Timeout):
-        cluster.epoch(5, timeout=1)
-    wait_until(lambda: "t.bin for now: 429" in cluster.log.read_text(), "the sender has used up its retries")
-    assert "asks for a pause of 3000 s" in cluster.log.read_text()
+        in_parallel(lambda name: cluster.connect(name).epoch(5, 1), cluster.workers)
+    log = cluster.run / "logs/s0.log"
+    wait_until(lambda: "t.bin for now: 429" in log.read_text(), "the sender has used up its retries")
+    assert "asks for a pause of 3000 s" in log.read_text()
     # Only those that were under way, where each would have been made eleven times.
     assert len(refused) <= len(corpus)
     server.interfere = lambda _request: None

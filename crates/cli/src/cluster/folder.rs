@@ -128,8 +128,11 @@ impl RunFolder {
         };
         let run = self.path.display();
         let checked = match Manifest::open(&own) {
-            Ok(kept) => pinning::resume(spec, &kept, is_named).map(|()| kept),
-            Err(_) => indexing::index(corpus, &own, &options),
+            // A start that was refused may have left one that is not the job's.
+            Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
+                pinning::resume(spec, &kept, is_named).map(|()| kept)
+            }
+            _ => indexing::index(corpus, &own, &options),
         };
         checked.map_err(|error| match error {
             CorpusError::OtherSelection { made_with, wanted, .. } => anyhow!(

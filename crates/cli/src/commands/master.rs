@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest};
 use reshuffle_master::{Ledger, Master, MasterConfig, Standby};
 use reshuffle_node::{Exit, Time};
 use reshuffle_plan::{JobSpec, Membership};
@@ -15,7 +15,7 @@ use reshuffle_program::{
     advice::{Advice, Adviser},
     flags::{self, EtcdFlag, JobFlags, MetricsFlag},
     host::{self, retry_while_disk_is_full},
-    indexing, pinning,
+    indexing,
     security::SecurityFlags,
 };
 use reshuffle_shell::{
@@ -98,14 +98,6 @@ pub fn run(args: Args) -> Result<()> {
             && let Some(manifest) = at_hand.or_else(set_aside)
         {
             return Ok(manifest);
-        }
-        if args.corpus.names_a_manifest()
-            && indexing::is_chosen(&manifest_path)
-            && let Ok(given) = Manifest::open(&manifest_path)
-            && given.selection() == corpus.selection
-            && pinning::hold_to(&corpus, &given, Strays::Ignore, true).is_ok()
-        {
-            return Ok(given);
         }
         let has_begun = recorded.is_some() || args.corpus.names_a_manifest() && manifest_path.exists();
         let options = IndexOptions { has_begun, ..corpus.index_options() };

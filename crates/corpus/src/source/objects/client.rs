@@ -135,17 +135,17 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
 
 type WithLogin<Builder> = (Builder, Option<Arc<dyn Login>>);
 
+fn is_on(switch: Option<String>) -> bool {
+    switch.is_some_and(|text| !["0", "false", "off", "no", "n"].contains(&text.to_ascii_lowercase().as_str()))
+}
+
 /// With keys in the environment, or for a public bucket, no profile has a say.
 fn with_amazon_login(mut builder: AmazonS3Builder) -> Result<WithLogin<AmazonS3Builder>, String> {
     use AmazonS3ConfigKey::{
         AccessKeyId, Endpoint, MetadataEndpoint, Region, S3Endpoint, SecretAccessKey, SkipSignature,
     };
     let setting = |key| builder.get_config_value(&key);
-    let is_off =
-        |text: String| ["0", "false", "off", "no", "n"].contains(&text.to_ascii_lowercase().as_str());
-    if setting(AccessKeyId).or(setting(SecretAccessKey)).is_some()
-        || !setting(SkipSignature).is_none_or(is_off)
-    {
+    if setting(AccessKeyId).or(setting(SecretAccessKey)).is_some() || is_on(setting(SkipSignature)) {
         return Ok((builder, None));
     }
     // The services of containers and instances speak plain HTTP.
@@ -171,6 +171,10 @@ fn with_google_login(builder: GoogleCloudStorageBuilder) -> WithLogin<GoogleClou
         .any(|key| builder.get_config_value(key).is_some())
     {
         return (builder, None);
+    }
+    if is_on(builder.get_config_value(&GoogleConfigKey::SkipSignature)) {
+        // object_store would still look for a token before it writes.
+        return (builder.with_bearer_token(""), None);
     }
     let login = Arc::new(GoogleLogin::default());
     (builder.with_credentials(login.clone()), Some(login))

@@ -70,7 +70,11 @@ impl Retrier {
             let mut warned_at = self.warned_at.lock().unwrap();
             if warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
                 *warned_at = Some(Instant::now());
-                tracing::warn!("waiting for {}: {}", self.name, failure.cause);
+                tracing::warn!(
+                    "waiting for the corpus: cannot read {} for now: {}",
+                    self.name,
+                    failure.cause
+                );
             }
         }
         tokio::time::sleep(OUTAGE_PAUSE).await;

@@ -21,7 +21,7 @@ use crate::source::objects::redact::without_values;
 const SCOPE: &str = "https://www.googleapis.com/auth/cloud-platform";
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Reads nothing until a request needs a token, as one for public data does not.
+/// Reads nothing until a request needs a token.
 #[derive(Debug, Default)]
 pub struct GoogleLogin(Mutex<Option<Held>>);
 
