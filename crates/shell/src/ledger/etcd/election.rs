@@ -126,11 +126,11 @@ impl Candidate {
         saved.logbook.corpus = self.corpus.clone().unwrap_or(saved.logbook.corpus);
         let own = self.copy.saved().unwrap_or_default();
         self.blank_since = self.lost_record(&saved).map(|_| self.blank_since.unwrap_or_else(Instant::now));
+        self.copied_at = number_of(&saved).map(|_| Instant::now());
         self.led_last &= number_of(&saved) <= number_of(&own);
         if own != saved {
             self.copy.replace(saved);
         }
-        self.copied_at = Some(Instant::now());
         Ok(())
     }
 

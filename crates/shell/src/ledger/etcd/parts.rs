@@ -156,6 +156,17 @@ mod tests {
     }
 
     #[test]
+    fn the_keys_that_0_2_0_left_are_converted_unless_their_release_is_damaged() {
+        let stored = include_str!("../../../../../tests/stored/0.2.0-etcd.json");
+        let stored: BTreeMap<String, String> = serde_json::from_str(stored).unwrap();
+        let mut parts: Parts = stored.into_iter().map(|(name, value)| (name, value.into())).collect();
+        let status = join(&parts).unwrap().unwrap().status().unwrap();
+        assert_eq!((status.epoch, status.members.count(), status.epochs.len()), (Some(1), 2, 2));
+        parts.insert(RELEASED_MEMBERS.into(), br#"["w0","w2"]"#.into());
+        assert_eq!(join(&parts), Ok(None));
+    }
+
+    #[test]
     fn a_release_writes_neither_old_events_nor_unchanged_members() {
         let [old, new] = [500, 501].map(|serial| split(&record_at(serial)));
         let bytes: usize = changes(&old, &new).iter().filter_map(|(_, value)| value.map(<[u8]>::len)).sum();
