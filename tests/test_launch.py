@@ -96,7 +96,7 @@ def test_machines_of_two_runs_of_a_job_can_be_launched_together(site, corpus):
         finish(machines)
     machines = site.launch("abcd")
     assert train(machines, 1, corpus) == ["w2", "w3", "w0", "w1"]
-    assert [figures["serial"] for figures in machines[0].status()["epochs"]] == [1, 2]
+    assert [figures["serial"] for figures in machines[0].status()["epochs"]] == [2]
 
 
 def test_nothing_changes_until_all_the_machines_that_are_named_have_come(site, corpus):
@@ -578,11 +578,11 @@ def test_a_newcomer_that_was_removed_before_its_joining_was_confirmed_stays_out(
     for worker in workers:
         worker.send_signal(signal.SIGSTOP)
     start()
-    wait_until(lambda: "w3" in members_at(masters), "the newcomer is listed")
+    wait_until(lambda: "w3" in subprocess.getoutput(f"reshuffle status {masters} --json"), "it has called")
+    time.sleep(3)  # `run` asks for it at its second look
     removal = subprocess.Popen(["reshuffle", "members", masters, "remove", "w3"])
-    wait_until(
-        lambda: removal.poll() is not None or "w3" not in members_at(masters), "the master has the removal"
-    )
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        removal.wait(1)
     for worker in workers:
         worker.send_signal(signal.SIGCONT)
     is_confirmed = removal.wait() == 0

@@ -99,6 +99,36 @@ def test_a_line_that_contradicts_a_named_job_deletes_it_only_on_the_users_word(s
     assert epochs_in(tmp_path / "a") == []
 
 
+@pytest.mark.parametrize("known_by", ["its head", "a worker's machine", "the cache", "etcd"])
+def test_a_requeue_goes_on_with_the_jobs_own_samples(site, corpus, tmp_path, request, known_by):
+    flags = [
+        "--job",
+        "mine",
+        *(["--etcd", request.getfixturevalue("etcd").url] if known_by == "etcd" else []),
+    ]
+    go_on(site, corpus, "ab", 0, *flags)
+    for name, sample in (new := {"0-first": b"first", "z-last": b"last"}).items():
+        (tmp_path / "corpus" / name).write_bytes(sample)
+    hosts = {"its head": "ab", "a worker's machine": "cb"}.get(known_by, "cd")
+    cache = tmp_path / ("cache" if known_by == "the cache" else "empty")
+    train(machines := site.launch(hosts, *flags, XDG_CACHE_HOME=cache), 1, corpus)
+    assert "2 files are new" in machines[0].log.read_text()
+    finish(machines)
+
+    go_on(site, corpus | new, "a", 0, "--job", "next")
+    (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
+    assert_refused_by_all(site.launch(hosts, *flags, command=["true"]), min(corpus))
+
+
+@pytest.mark.parametrize("flags", [(), ("--job", "mine")], ids=["unnamed", "named"])
+def test_a_new_head_keeps_a_job_under_flags_that_select_the_same_samples(site, corpus, tmp_path, flags):
+    go_on(site, corpus, "ab", 0, *flags)
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    go_on(site, corpus, "cb", 1, *flags, "--exclude", "new", XDG_CACHE_HOME=tmp_path / "empty")
+    before, after = (status_of(tmp_path / host) for host in "ac")
+    assert (after["run"], after["spec"]) == (before["run"], before["spec"])
+
+
 def test_new_machines_find_a_named_job_in_etcd(site, corpus, tmp_path, etcd):  # noqa: F811
     flags = ["--job", "mine", "--etcd", etcd.url]
     go_on(site, corpus, "ab", 0, *flags, "--members", "x,y")

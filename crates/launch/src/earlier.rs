@@ -10,20 +10,19 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_plan::JobId;
 use reshuffle_shell::{ledger::etcd::Etcd, security::Security};
-use reshuffle_wire::{access::Role, control::LaunchId};
+use reshuffle_wire::access::Role;
 
 use super::{
     Launch,
     keeper::Signals,
-    masters::{self, Asker, Reply},
+    masters::{Asker, Reply},
     nodes::LONGEST_PAUSE,
     rendezvous::protocol::LastLaunch,
 };
 
 /// A master that is merely being started again listens within this.
-const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
+pub const GONE_AFTER: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(2));
 const ASK_TO_END_EVERY: Duration = Duration::from_secs(5);
 
 /// What this machine has found out about its last launch.
@@ -110,43 +109,6 @@ impl Earlier {
         let since = self.masters_gone_since.unwrap_or_else(Instant::now);
         self.masters_gone_since = (are_masters_gone && !has_leader).then_some(since);
         self.masters_gone_since.is_some_and(|since| since.elapsed() >= GONE_AFTER)
-    }
-}
-
-/// A launch of this job that is in etcd, and that none of the machines answers for. Our master would take the lead from
-/// it, and so end it.
-#[derive(Default)]
-pub struct Stranger {
-    /// Since when it has given no sign of life. For a while it may merely be between two leaders.
-    quiet_since: Option<Instant>,
-}
-
-impl Stranger {
-    /// What to wait for, if anything. Fails if etcd does not answer. `record` is the launch that has written it.
-    pub fn objection(
-        &mut self,
-        launch: &Launch,
-        etcd: &Etcd,
-        record: Option<(JobId, LaunchId)>,
-        is_strange: impl Fn(LaunchId) -> bool,
-    ) -> Result<Option<String>, String> {
-        let since = self.quiet_since.take().unwrap_or_else(Instant::now);
-        let leads = etcd.at_any_member(Etcd::leading_launch)?.is_some_and(&is_strange);
-        if !leads {
-            let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
-            let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
-            if !masters::call(&masters, (job, id), Asker::default(), &launch.security)
-                .iter()
-                .any(Reply::shows_life)
-            {
-                self.quiet_since = Some(since);
-            }
-        }
-        Ok(self.quiet_since.is_none_or(|since| since.elapsed() < GONE_AFTER).then(|| {
-            "an earlier launch of this job to end, which is in etcd; stop it, or give --replace; for a trial beside \
-             it, give another --job"
-                .into()
-        }))
     }
 }
 

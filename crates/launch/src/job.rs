@@ -13,7 +13,7 @@ use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
 use super::{
     LaunchFlags,
-    rendezvous::protocol::{EarlierJob, Job, Origin},
+    rendezvous::protocol::{EarlierJob, Job, Origin, Recipe},
 };
 
 /// What the user has asked for.
@@ -31,7 +31,7 @@ impl EarlierJob {
     pub fn of(record: &Decisions, machines: usize) -> Self {
         // Without a name, its seed alone would pass it off as this line's.
         let origin = record.name.is_some().then(|| Origin::of(record));
-        Self { job: Job::of(&record.spec), origin, machines }
+        Self { job: Job::of(&record.spec), origin, recipe: Some(Recipe::counting(&record.spec)), machines }
     }
 }
 
@@ -194,7 +194,12 @@ mod tests {
 
     /// On version 1 of the corpus `c`, with four machines, and lookahead by default.
     fn identify(accepts_changes: bool, held: &[(Job, Option<&str>, usize)]) -> Result<Job, String> {
-        let earlier = |&(job, corpus, machines)| EarlierJob { job, origin: Some(origin(corpus)), machines };
+        let earlier = |&(job, corpus, machines)| EarlierJob {
+            job,
+            origin: Some(origin(corpus)),
+            recipe: None,
+            machines,
+        };
         let request =
             Request { origin: origin(Some("c")), scheme: None, new_scheme: Lookahead, accepts_changes };
         let under = |scheme: Option<_>| job(1, scheme.unwrap_or(Lookahead));

@@ -4,10 +4,10 @@
 //! |---|---|
 //! | `flags` | what the user has asked for |
 //! | `place` | how many machines the launcher names, and where they meet |
-//! | `folder` | where this machine keeps its worker's name and samples |
+//! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
-//! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
-//! | `earlier` | whether this machine's last launch could go on beside this one |
+//! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
+//! | `earlier`, `etcd` | whether an earlier launch could go on beside this one |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -18,10 +18,13 @@
 //! What a launch means to the job is in the master's own module of that name.
 
 mod earlier;
+mod etcd;
 mod flags;
 mod folder;
 mod job;
 pub mod keeper;
+mod last_launch;
+mod manifest;
 mod masters;
 mod meeting;
 mod newcomers;
@@ -104,6 +107,9 @@ impl Launch {
             if let Some(manifest) = unkept {
                 self.keep(&manifest)?;
             }
+            if start.roles.reads_the_corpus() {
+                self.cache_under_the_jobs_name();
+            }
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
@@ -147,6 +153,7 @@ impl Launch {
         LastLaunch {
             rank: self.place.rank,
             origin: Some(self.origin_of(job)),
+            recipe: start.recipe.clone(),
             masters,
             began_beside_another: self.folder.is_beside_another(start),
             came_late: start.is_late(),

@@ -2,45 +2,31 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
-    cell::LazyCell,
-    io::ErrorKind,
     panic,
-    path::Path,
-    sync::{Arc, mpsc},
+    sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Location, Manifest, Strays, default_staging_root};
+use anyhow::{Result, bail, ensure};
+use reshuffle_corpus::Manifest;
 use reshuffle_plan::{DiskLimit, Membership};
-use reshuffle_program::{
-    advice::Adviser,
-    corpus::{CorpusSpec, describe_validation},
-    host, indexing, logging,
-    pinning::{self, ManifestPlace},
-    ports::claim_port,
-    units::show_bytes,
-};
-use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
-use reshuffle_wire::{access::Role, record::Decisions};
+use reshuffle_program::{advice::Adviser, host, logging, ports::claim_port};
+use reshuffle_wire::access::Role;
 
 use super::{
     Launch,
-    earlier::{Earlier, Stranger},
+    earlier::Earlier,
+    etcd::{Stranger, decisions_in},
     keeper::Signals,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
-        protocol::{
-            EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recorded, Roles, Stage, Start,
-        },
+        protocol::{EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recipe, Stage, Start},
     },
-    wait::{FIRST_NOTICE_AFTER, Wait},
+    wait::{ASK_AGAIN_AFTER, FIRST_NOTICE_AFTER, Wait},
 };
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
 /// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
 const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
 
@@ -87,7 +73,7 @@ impl Launch {
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
-                    .free_name(name, &etcd, start.job, &mut found)
+                    .free_name(name, &etcd, start.job, &mut found.earlier, &mut found.stranger)
                     .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
@@ -114,68 +100,6 @@ impl Launch {
             }
         }
         Ok((start, found.unkept))
-    }
-
-    /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
-    fn prepare_master_again(self: &Arc<Self>, start: &Start, number: usize) -> Result<()> {
-        let port = start.masters.get(number).context("the head names no such master")?.port();
-        ensure!(claim_port(port)? == port, "port {port} is in use");
-        let dir = self.folder.node_dir(Role::Master);
-        let is_writable = !dir.exists() || rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK).is_ok();
-        ensure!(is_writable, "cannot write in {}", dir.display());
-        // A master sets a damaged record aside.
-        if let Some(error) = FileLedger::read(&dir).err().filter(|it| it.kind() != ErrorKind::InvalidData) {
-            bail!("cannot read the record in {}: {error}", dir.display());
-        }
-        let job = self.args.job.resuming(Some(start.job.scheme));
-        let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
-        if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
-            return Ok(());
-        }
-        let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let running = EarlierJob { job: start.job, origin: Some(self.request().origin), machines: 1 };
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[running]));
-        Signals::kept_from_threads(|| thread::spawn(index));
-        let manifest =
-            indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
-        ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");
-        self.keep(&manifest)
-    }
-
-    /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
-    /// there too, if this machine knows that its launch is over, and so does one that `--new-job` gives up.
-    fn free_name(
-        &self,
-        name: &str,
-        etcd: &Etcd,
-        job: Job,
-        found: &mut Findings,
-    ) -> Result<Option<String>, String> {
-        let other = decisions_in(etcd)?.filter(|state| state.spec.id() != job.id);
-        let Some(other) = other else { return Ok(None) };
-        let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
-        let has_ended_here = |last: &LastLaunch| {
-            last.job.id == other.spec.id()
-                && (last.id == writer || last.follows.contains(&writer))
-                && found.earlier.is_over(self, last, has_leader)
-        };
-        let has_ended = self.folder.last_launch().is_some_and(has_ended_here);
-        let is_given_up =
-            self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name();
-        let launch = Some((other.spec.id(), writer));
-        if is_given_up
-            && !has_ended
-            && let Some(line) = found.stranger.objection(self, etcd, launch, |_| true)?
-        {
-            return Ok(Some(line));
-        }
-        let is_free = (has_ended || is_given_up) && etcd.delete_record()?;
-        Ok((!is_free).then(|| {
-            format!(
-                "--etcd-job {name} to be free, which another job has; give another name, or once that job is over \
-                 run `etcdctl del --prefix /reshuffle/{name}/`"
-            )
-        }))
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
@@ -248,7 +172,7 @@ impl Launch {
         found: &mut Findings,
         is_head: bool,
     ) -> Result<Progress> {
-        let Preparation { roles, earlier_jobs, machines, round, disks, known_launches, .. } = preparation;
+        let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
             return Ok(Progress::Reached(Stage::Ready));
@@ -256,10 +180,25 @@ impl Launch {
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
-        let own = last.map(|last| EarlierJob { job: last.job, origin: last.origin.clone(), machines: 1 });
+        let own = last.map(|last| last.as_earlier_job(1));
+        // Returns what to wait for. A sender's machine may never reach etcd.
+        let add_job_in_etcd = |jobs: &mut Vec<EarlierJob>| {
+            match self.args.named_in_etcd()?.map_or(Ok(None), |(_, etcd)| decisions_in(&etcd)) {
+                Ok(record) => jobs.extend(record.map(|record| EarlierJob::of(&record, *machines))),
+                Err(line) if roles.has_first_master() => return Ok(Some(format!("etcd; {line}"))),
+                Err(_) => {}
+            }
+            anyhow::Ok(None)
+        };
         if found.manifest.is_none() && found.indexing.is_none() {
             let (launch, roles) = (self.clone(), roles.clone());
-            let earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
+            let mut earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
+            // On machines that are all new, only etcd knows the samples of a job with this name.
+            let is_unknown = request.origin.name.is_some()
+                && !earlier_jobs.iter().any(|it| request.names(it.origin.as_ref()));
+            if is_unknown && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)? {
+                return Ok(Progress::Awaits(awaited));
+            }
             request.check_settings(&earlier_jobs)?;
             let index = move || launch.index(&roles, &earlier_jobs);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
@@ -273,15 +212,9 @@ impl Launch {
         let under = |recorded| Job::of(&self.args.job.resuming(recorded).spec(manifest));
         // New machines remember no scheme, and the default may have changed with the transport.
         if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
-            && let Some((_, etcd)) = self.args.named_in_etcd()?
+            && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)?
         {
-            match decisions_in(&etcd) {
-                Ok(record) => earlier_jobs.extend(record.map(|record| EarlierJob::of(&record, *machines))),
-                Err(line) if roles.has_first_master() => {
-                    return Ok(Progress::Awaits(format!("etcd; {line}")));
-                }
-                Err(_) => {}
-            }
+            return Ok(Progress::Awaits(awaited));
         }
         let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
         // Only the head's own machine knows that the others' votes are real.
@@ -310,28 +243,9 @@ impl Launch {
         }
         let mut recorded = None;
         if roles.has_first_master() && self.args.has_etcd() {
-            let etcd = self.args.etcd_of(job.id)?;
-            let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
-            let stranger = std::mem::take(&mut found.stranger);
-            let unnamed = self.args.etcd_under(&Etcd::default_name(job.id))?;
-            let objection = decisions_in(&etcd).and_then(|record| {
-                let is_first = record.is_none() && self.args.job_name.name().is_some();
-                let state = record.filter(|state| state.spec.id() == job.id);
-                let before_its_name =
-                    if is_first { decisions_in(&unnamed).unwrap_or_default() } else { None };
-                recorded =
-                    state.as_ref().or(before_its_name.as_ref()).and_then(|it| Recorded::of(it, *machines));
-                // While etcd is away every job loses its leader, so what was seen before an outage does not count.
-                found.stranger = stranger;
-                found.stranger.objection(
-                    self,
-                    &etcd,
-                    state.map(|it| (job.id, it.roster.launch.id)),
-                    is_strange,
-                )
-            });
-            if let Some(line) = objection.unwrap_or_else(|line| Some(format!("etcd; {line}"))) {
-                return Ok(Progress::Awaits(line));
+            match self.look_in_etcd(job, preparation, &mut found.stranger)? {
+                Ok(found) => recorded = found,
+                Err(awaited) => return Ok(Progress::Awaits(awaited)),
             }
         }
         Ok(Progress::Reached(Stage::Prepared {
@@ -339,6 +253,7 @@ impl Launch {
             master_port: found.master_port,
             round: *round,
             recorded,
+            recipe: Some(Recipe::of(manifest)),
         }))
     }
 
@@ -407,205 +322,5 @@ impl Launch {
             self.folder.path.display()
         );
         Ok(())
-    }
-
-    /// Indexes the corpus, or checks that the index is up to date.
-    fn index(&self, roles: &Roles, earlier_jobs: &[EarlierJob]) -> Result<Manifest> {
-        let mut corpus = self.corpus();
-        if roles.has(NodeKind::Sender) {
-            corpus = corpus.staged_by_default_in(default_staging_root());
-        }
-        let manifest = if let Some(place) = &self.args.manifest {
-            let manifest = place.open(&corpus, || self.own_manifest(&corpus, earlier_jobs, true))?;
-            let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));
-            // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
-            if roles.has(NodeKind::Sender) {
-                self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
-            } else if manifest.selection() != corpus.selection
-                || manifest.is_of_an_earlier_version() && !is_resumed
-            {
-                pinning::hold_to(&corpus, &manifest, Strays::Ignore, false)?;
-            }
-            manifest
-        } else {
-            self.own_manifest(&corpus, earlier_jobs, false)?
-        };
-        if roles.has(NodeKind::Master) {
-            let sizes = manifest.sizes();
-            let split = describe_validation(sizes).map_or_else(String::new, |split| format!("; {split}"));
-            logging::notice(&format!(
-                "the corpus has {} samples ({}){split}",
-                sizes.samples(),
-                show_bytes(sizes.bytes())
-            ));
-        }
-        Ok(manifest)
-    }
-
-    /// The manifest that the folder's job has kept, if this line means that job, or else the corpus's. New files stop
-    /// a job unless it `is_pinned`.
-    fn own_manifest(
-        &self,
-        corpus: &CorpusSpec,
-        earlier_jobs: &[EarlierJob],
-        is_pinned: bool,
-    ) -> Result<Manifest> {
-        let path = corpus.default_manifest_path();
-        if self.args.new_job {
-            let options = IndexOptions { refresh: true, ..corpus.index_options() };
-            return Ok(indexing::index_again(&corpus.location, &path, &options)?);
-        }
-        let (here, most) = (self.request().origin, earlier_jobs.iter().map(|it| it.machines).max());
-        let is_meant = |kept: &Manifest| {
-            let mut jobs =
-                earlier_jobs.iter().filter(|it| Some(it.machines) == most && self.resumes(it, kept));
-            jobs.any(|it| it.origin.as_ref().is_some_and(|origin| origin.has_the_place_of(&here)))
-        };
-        let kept = Manifest::open(&self.folder.manifest()).ok().filter(is_meant);
-        let outcome = match kept.map(|kept| pinning::resume(corpus, &kept, is_pinned).map(|()| kept)) {
-            None | Some(Err(CorpusError::OtherSelection { .. } | CorpusError::BadManifest { .. })) => {
-                indexing::index_after(&self.folder.manifest(), corpus, &path)
-            }
-            Some(outcome) => outcome,
-        };
-        outcome.or_else(|error| match error {
-            CorpusError::Changed { name, change, .. } => self.remake(corpus, &path, earlier_jobs)?.with_context(|| {
-                format!(
-                    "{name} {change} after the corpus was indexed; {}, or give --new-job to delete any job that \
-                     was begun on it and train on what is there", change.remedy()
-                )
-            }),
-            // What an `--exclude` matched may be gone by now, and indexing may have gained a check.
-            CorpusError::Unusable { .. } => Ok(self.remake(corpus, &path, earlier_jobs)?.ok_or(error)?),
-            error => Err(error.into()),
-        })
-    }
-
-    /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
-    /// refused leaves the manifest of the corpus as it found it.
-    fn remake(
-        &self,
-        corpus: &CorpusSpec,
-        path: &Path,
-        earlier_jobs: &[EarlierJob],
-    ) -> Result<Option<Manifest>> {
-        let (cached, request) = (Manifest::open(path).ok(), self.request());
-        let mut jobs = earlier_jobs.to_vec();
-        jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
-        if let Some(cached) = &cached {
-            let matters = jobs.is_empty() && self.args.etcd_job().is_some();
-            jobs.extend(self.job_in_etcd(cached, || matters)?);
-            jobs.retain(|it| !self.resumes(it, cached));
-        }
-        if jobs.is_empty() {
-            return Ok(None);
-        }
-        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
-    }
-
-    /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
-    fn check_and_stage(
-        &self,
-        corpus: &CorpusSpec,
-        place: &ManifestPlace,
-        given: &Manifest,
-        earlier_jobs: &[EarlierJob],
-    ) -> Result<()> {
-        let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore, false).is_err();
-        let is_new = resumed.is_empty()
-            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
-        // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
-        let here = self.request().origin;
-        let origins = Vec::from_iter(
-            resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
-        );
-        // A machine that lacks the corpus notes its path all the same, so only our own note outweighs a link's.
-        let own = self.folder.last_launch().filter(|last| resumed.iter().any(|it| it.job == last.job));
-        let was_here = own.and_then(|last| last.origin.as_ref()).is_some_and(|it| it.corpus == here.corpus);
-        let elsewhere = Vec::from_iter(origins.iter().filter(|it| it.corpus != here.corpus));
-        let led_elsewhere = elsewhere.iter().any(|it| it.typed == here.typed && it.corpus != it.typed);
-        let has_moved = !origins.is_empty() && elsewhere.len() == origins.len() || led_elsewhere && !was_here;
-        let must_be_there = is_new || has_moved;
-        let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
-        let has_copies = !resumed.is_empty() || corpus.selecting_as(given).staging_path().exists();
-        let check = || pinning::hold_to(corpus, given, strays, has_copies);
-        let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
-        let is_empty = |folder: &Path| folder.read_dir().is_ok_and(|mut entries| entries.next().is_none());
-        // A path that the job has had is no typo. No link can be followed to a folder that is missing.
-        let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
-        let cause_of_absence = match (&outcome, &corpus.location) {
-            (Err(CorpusError::NoCorpus { corpus }), Location::Folder(_)) if is_the_jobs_path => {
-                Some(format!("{corpus} does not exist"))
-            }
-            _ if must_be_there => None,
-            (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
-            (Err(_), Location::Folder(folder)) if is_empty(folder) => {
-                Some(format!("{} is empty", corpus.location))
-            }
-            _ => None,
-        };
-        // The workers' disks may hold all that the job needs.
-        if let Some(cause) = cause_of_absence {
-            logging::warning(&format!(
-                "the job resumes with no check of its corpus against --manifest: {cause}"
-            ));
-            // Keys that may not list the corpus may still read it.
-            if outcome.is_err_and(|it| it.is_denied()) {
-                indexing::stage_all(&corpus.selecting_as(given), given)?;
-            }
-            return Ok(());
-        }
-        outcome.map_err(|error| match error {
-            CorpusError::Changed { name, change, .. } => anyhow!(
-                "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is now"
-            ),
-            error => error.into(),
-        })?;
-        Ok(indexing::stage_all(&corpus.selecting_as(given), given)?)
-    }
-
-    /// What etcd has under the name of this line's job. New machines know of the job in no other way. A sender's
-    /// machine may never reach etcd, so that is waited for only if its answer `matters`.
-    fn job_in_etcd(&self, manifest: &Manifest, matters: impl FnOnce() -> bool) -> Result<Option<EarlierJob>> {
-        if !self.args.has_etcd() {
-            return Ok(None);
-        }
-        let etcd = self.args.etcd_of(self.args.job.spec(manifest).id())?;
-        let (matters, mut wait) = (LazyCell::new(matters), Wait::new(self.args.launch_timeout));
-        let record = loop {
-            match decisions_in(&etcd) {
-                Ok(record) => break record,
-                Err(line) if *matters => wait.go_on(&format!("etcd; {line}"))?,
-                Err(_) => break None,
-            }
-            thread::sleep(ASK_AGAIN_AFTER);
-        };
-        Ok(record.map(|record| EarlierJob::of(&record, 0)))
-    }
-
-    fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
-        self.args.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
-    }
-
-    /// Keeps a copy of the manifest for the nodes.
-    pub(super) fn keep(&self, manifest: &Manifest) -> Result<()> {
-        self.folder.keep_manifest(manifest.path())?;
-        let is_same = Manifest::open(&self.folder.manifest())?.digest() == manifest.digest();
-        ensure!(is_same, "the corpus was indexed anew while this launch began; launch again");
-        Ok(())
-    }
-}
-
-fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
-    Ok(etcd.at_any_member(Etcd::record)?.and_then(|saved| Some(saved.holder.record()?.payload.clone())))
-}
-
-impl Recorded {
-    fn of(state: &Decisions, machines: usize) -> Option<Self> {
-        let released = state.release.as_ref().map(|release| &release.members);
-        let members =
-            released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;
-        Some(Self { launch: state.roster.launch.id, members: members.clone() })
     }
 }

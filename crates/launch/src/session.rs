@@ -66,7 +66,7 @@ impl<'a> Session<'a> {
         signals: &'a mut Signals,
     ) -> Result<Self> {
         attendee.report(Stage::Started { has_master: start.roles.has(NodeKind::Master) });
-        let place = match start.members.count() {
+        let place = match start.machines {
             1 => format!("{}, the only worker", start.worker),
             workers => format!("{} of {workers} workers", start.worker),
         };

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use reshuffle_program::logging;
 
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 pub const FIRST_NOTICE_AFTER: Duration = Duration::from_secs(3);
 const NOTICE_EVERY: Duration = Duration::from_secs(30);
 /// A longer gap between two turns was a suspension, which does not count.

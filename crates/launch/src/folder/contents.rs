@@ -12,7 +12,7 @@ use reshuffle_wire::{
 };
 use reshuffle_worker::WorkerRecord;
 
-use crate::rendezvous::protocol::{Job, LastLaunch, Origin, Released, Vote};
+use crate::rendezvous::protocol::{Job, LastLaunch, Origin, Recipe, Released, Vote};
 
 pub const LAST_LAUNCH: &str = "launch.json";
 
@@ -46,7 +46,9 @@ impl Contents {
         let header = disk.as_ref().and_then(|disk| Header::read(disk).ok()?);
         let kept = disk.and_then(|disk| WorkerRecord::read(&disk).ok()?);
         let record = kept.as_ref().and_then(|kept| kept.holder.record());
-        let last = recall(path, header.as_ref(), record);
+        let counted = record.map(|record| Recipe::counting(&record.payload.spec));
+        let last = recall(path, header.as_ref(), record)
+            .map(|last| LastLaunch { recipe: last.recipe.clone().or(counted), ..last });
         let is_open =
             |it: &&JobRecord| last.as_ref().is_some_and(|last| last.may_go_on && last.id == it.number.launch);
         let vote = record.filter(is_open).zip(header).map(|(record, header)| Vote {

@@ -237,14 +237,8 @@ impl MachineFolder {
 
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
     pub fn keep_manifest(&self, from: &Path) -> Result<()> {
-        let (own, from) = (self.manifest(), from.canonicalize()?);
-        // It may be the only one that is left of a corpus as it was.
-        if own.canonicalize().is_ok_and(|own| own == from) {
-            return Ok(());
-        }
-        unless_missing(fs::remove_file(&own))
-            .and_then(|()| fs::hard_link(&from, &own).or_else(|_| copy(&from, &own).map(drop)))
-            .with_context(|| format!("cannot copy the manifest to {}", own.display()))
+        let own = self.manifest();
+        link_or_copy(from, &own).with_context(|| format!("cannot copy the manifest to {}", own.display()))
     }
 
     pub fn manifest(&self) -> PathBuf {
@@ -263,6 +257,16 @@ impl MachineFolder {
     pub fn log(&self, node: &str) -> PathBuf {
         self.path.join(LOGS).join(format!("{node}.log"))
     }
+}
+
+pub fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    let from = from.canonicalize()?;
+    // It may be the only manifest that is left of a corpus as it was.
+    if to.canonicalize().is_ok_and(|to| to == from) {
+        return Ok(());
+    }
+    unless_missing(fs::remove_file(to))?;
+    fs::hard_link(&from, to).or_else(|_| copy(&from, to).map(drop))
 }
 
 /// Such as `m0.log` or `w12.log`.

@@ -1,14 +1,16 @@
 //! The folder of a job that has a name.
 
-use std::{path::Path, thread, time::Duration};
+use std::{path::Path, thread};
 
 use anyhow::{Result, ensure};
 use reshuffle_wire::{access::Role, record::JobName};
 
 use super::{claim::Claim, contents::read_last_launch, unnamed};
-use crate::{LaunchFlags, place::Place, wait::Wait};
-
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(200);
+use crate::{
+    LaunchFlags,
+    place::Place,
+    wait::{ASK_AGAIN_AFTER, Wait},
+};
 
 /// Takes `root/NAME`, once any earlier launch has let go of it. Where a launcher starts several tasks on one host, the
 /// others take `NAME+1` and so on, which no job can be named.
@@ -45,6 +47,6 @@ pub fn claim(root: &Path, name: &JobName, args: &LaunchFlags, place: &Place) -> 
         if let Some((earlier, operator)) = earlier.as_ref().zip(operator.as_ref()) {
             earlier.ask_to_end(operator);
         }
-        thread::sleep(earlier.as_ref().map_or(TRY_AGAIN_AFTER, |it| it.pause(TRY_AGAIN_AFTER)));
+        thread::sleep(earlier.as_ref().map_or(ASK_AGAIN_AFTER, |it| it.pause(ASK_AGAIN_AFTER)));
     }
 }

@@ -86,8 +86,13 @@ impl<'a> Folders<'a> {
                 likeness.is_some() && first_of(last.job).is_some_and(|(_, it)| it.is_in_line_with(last));
             let is_latest =
                 likeness.is_some() && self.known.iter().all(|(_, other)| !other.follows.contains(&last.id));
-            let merit = (likeness, is_the_jobs, is_latest, had_our_rank);
-            (likeness.is_some() || had_our_rank).then_some((Reverse(merit), *number))
+            // Other flags may select the very same samples.
+            let may_be_the_jobs = last.origin.as_ref().is_some_and(|origin| {
+                request.shuffles_as(last.job, origin) && origin.has_the_place_of(&request.origin)
+            });
+            let merit =
+                (likeness, is_the_jobs, is_latest, likeness.is_some() || may_be_the_jobs, had_our_rank);
+            (likeness.is_some() || may_be_the_jobs || had_our_rank).then_some((Reverse(merit), *number))
         };
         BTreeSet::from_iter(self.known.iter().filter_map(with_merit)).into_iter().map(|(_, number)| number)
     }

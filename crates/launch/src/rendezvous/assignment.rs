@@ -189,7 +189,7 @@ pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
     for held in launches.values() {
         let most = held.iter().filter_map(|last| detail(last)).max();
         for last in held.iter().filter(|last| detail(last) == most) {
-            let earlier = EarlierJob { job: last.job, origin: last.origin.clone(), machines: held.len() };
+            let earlier = last.as_earlier_job(held.len());
             if !jobs.contains(&earlier) {
                 jobs.push(earlier);
             }

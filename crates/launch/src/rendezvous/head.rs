@@ -243,10 +243,10 @@ fn participants(
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let has_first_master = roles.iter().position(Roles::has_first_master);
-    let recorded = has_first_master.and_then(|at| match &machines[at].1.stage {
-        Stage::Prepared { recorded, .. } => recorded.as_ref(),
-        _ => None,
-    });
+    let (recorded, recipe) = match has_first_master.map(|at| &machines[at].1.stage) {
+        Some(Stage::Prepared { recorded, recipe, .. }) => (recorded.as_ref(), recipe.as_ref()),
+        _ => (None, None),
+    };
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
@@ -274,6 +274,7 @@ fn participants(
         let start = Start {
             launch,
             job,
+            recipe: recipe.cloned(),
             members,
             masters,
             beside_masters: beside_masters.clone(),

@@ -108,7 +108,13 @@ impl Meeting {
 
 /// For a launch of machines 0 to `last`.
 fn prepared(last: u64) -> Stage {
-    Stage::Prepared { job: JOB, master_port: Some(7400), round: (0..=last).sum(), recorded: None }
+    Stage::Prepared {
+        job: JOB,
+        master_port: Some(7400),
+        round: (0..=last).sum(),
+        recorded: None,
+        recipe: None,
+    }
 }
 
 #[test]

@@ -1,0 +1,133 @@
+//! What a launch needs of etcd before it starts: the job's last members, and that no other launch or job is in its way.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use reshuffle_plan::JobId;
+use reshuffle_shell::ledger::etcd::Etcd;
+use reshuffle_wire::{control::LaunchId, record::Decisions};
+
+use super::{
+    Launch,
+    earlier::{Earlier, GONE_AFTER},
+    masters::{self, Asker, Reply},
+    rendezvous::protocol::{Job, LastLaunch, Preparation, Recorded},
+};
+
+impl Launch {
+    /// What etcd has recorded of the job, or else what to wait for.
+    pub(super) fn look_in_etcd(
+        &self,
+        job: Job,
+        Preparation { machines, known_launches, .. }: &Preparation,
+        stranger: &mut Stranger,
+    ) -> Result<Result<Option<Recorded>, String>> {
+        let (etcd, unnamed) =
+            (self.args.etcd_of(job.id)?, self.args.etcd_under(&Etcd::default_name(job.id))?);
+        let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
+        // While etcd is away every job loses its leader, so what was seen before an outage does not count.
+        let seen = std::mem::take(stranger);
+        let look = || {
+            let record = decisions_in(&etcd)?;
+            *stranger = seen;
+            let is_first = record.is_none() && self.args.job_name.name().is_some();
+            let record = record.filter(|it| it.spec.id() == job.id);
+            let writer = record.as_ref().map(|it| (job.id, it.roster.launch.id));
+            if let Some(awaited) = stranger.objection(self, &etcd, writer, is_strange)? {
+                return Ok(Err(awaited));
+            }
+            // A user of etcd may be allowed only the keys under the job's name.
+            let record = if is_first { decisions_in(&unnamed).unwrap_or_default() } else { record };
+            Ok(Ok(record.and_then(|it| Recorded::of(&it, *machines))))
+        };
+        Ok(look().unwrap_or_else(|line: String| Err(format!("etcd; {line}"))))
+    }
+
+    /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
+    /// there too, if this machine knows that its launch is over, and so does one that `--new-job` gives up.
+    pub(super) fn free_name(
+        &self,
+        name: &str,
+        etcd: &Etcd,
+        job: Job,
+        earlier: &mut Earlier,
+        stranger: &mut Stranger,
+    ) -> Result<Option<String>, String> {
+        let other = decisions_in(etcd)?.filter(|state| state.spec.id() != job.id);
+        let Some(other) = other else { return Ok(None) };
+        let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
+        let has_ended_here = |last: &LastLaunch| {
+            last.job.id == other.spec.id()
+                && (last.id == writer || last.follows.contains(&writer))
+                && earlier.is_over(self, last, has_leader)
+        };
+        let has_ended = self.folder.last_launch().is_some_and(has_ended_here);
+        let is_given_up =
+            self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name();
+        let launch = Some((other.spec.id(), writer));
+        if is_given_up
+            && !has_ended
+            && let Some(line) = stranger.objection(self, etcd, launch, |_| true)?
+        {
+            return Ok(Some(line));
+        }
+        let is_free = (has_ended || is_given_up) && etcd.delete_record()?;
+        Ok((!is_free).then(|| {
+            let flag = if self.args.job_name.name().is_some_and(|it| it.as_str() == name) { "--job" } else { "--etcd-job" };
+            format!(
+                "{flag} {name} to be free, which another job has; give another name, or once that job is over \
+                 run `etcdctl del --prefix /reshuffle/{name}/`"
+            )
+        }))
+    }
+}
+
+/// A launch of this job that is in etcd, and that none of the machines answers for. Our master would take the lead from
+/// it, and so end it.
+#[derive(Default)]
+pub struct Stranger {
+    /// Since when it has given no sign of life. For a while it may merely be between two leaders.
+    quiet_since: Option<Instant>,
+}
+
+impl Stranger {
+    /// What to wait for, if anything. Fails if etcd does not answer. `record` is the launch that has written it.
+    pub fn objection(
+        &mut self,
+        launch: &Launch,
+        etcd: &Etcd,
+        record: Option<(JobId, LaunchId)>,
+        is_strange: impl Fn(LaunchId) -> bool,
+    ) -> Result<Option<String>, String> {
+        let since = self.quiet_since.take().unwrap_or_else(Instant::now);
+        let leads = etcd.at_any_member(Etcd::leading_launch)?.is_some_and(&is_strange);
+        if !leads {
+            let Some((job, id)) = record.filter(|(_, id)| is_strange(*id)) else { return Ok(None) };
+            let masters = etcd.at_any_member(|etcd| etcd.masters_of(id))?;
+            if !masters::call(&masters, (job, id), Asker::default(), &launch.security)
+                .iter()
+                .any(Reply::shows_life)
+            {
+                self.quiet_since = Some(since);
+            }
+        }
+        Ok(self.quiet_since.is_none_or(|since| since.elapsed() < GONE_AFTER).then(|| {
+            "an earlier launch of this job to end, which is in etcd; stop it, or give --replace; for a trial beside \
+             it, give another --job"
+                .into()
+        }))
+    }
+}
+
+pub fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
+    Ok(etcd.at_any_member(Etcd::record)?.and_then(|saved| Some(saved.holder.record()?.payload.clone())))
+}
+
+impl Recorded {
+    fn of(state: &Decisions, machines: usize) -> Option<Self> {
+        let released = state.release.as_ref().map(|release| &release.members);
+        let members =
+            released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;
+        Some(Self { launch: state.roster.launch.id, members: members.clone() })
+    }
+}

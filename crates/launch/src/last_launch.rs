@@ -1,0 +1,135 @@
+//! What a machine remembers of its last launch. It is stored as `launch.json`, so a new field needs a default.
+
+use std::net::SocketAddr;
+
+use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind};
+use reshuffle_wire::{control::LaunchId, record::JobName};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub scheme: SchemeKind,
+}
+
+impl Job {
+    pub fn of(spec: &JobSpec) -> Self {
+        Self { id: spec.id(), scheme: spec.scheme }
+    }
+}
+
+/// What the user typed to get a job. If that now gives another, the corpus has changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    #[serde(default)]
+    pub name: Option<JobName>,
+    pub seed: u64,
+    pub spare: f64,
+    /// Its location and selection. Of the folders of 0.1.0, only a master's says.
+    pub corpus: Option<String>,
+    /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.
+    #[serde(default)]
+    pub typed: Option<String>,
+}
+
+/// What it takes to make a job's manifest again once the corpus has grown. Most machines do not keep the manifest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    /// Those for validation included.
+    pub samples: u32,
+    /// The flags that selected them. A job's record does not say.
+    pub selection: Option<Vec<String>>,
+}
+
+impl Recipe {
+    pub fn counting(spec: &JobSpec) -> Self {
+        Self { samples: spec.sizes.all_samples(), selection: None }
+    }
+}
+
+/// A job that the folders of so many machines hold, and one of the lines that it was launched with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierJob {
+    pub job: Job,
+    pub origin: Option<Origin>,
+    #[serde(default)]
+    pub recipe: Option<Recipe>,
+    pub machines: usize,
+}
+
+/// What a machine's folder remembers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastLaunch {
+    pub id: LaunchId,
+    pub job: Job,
+    pub worker: String,
+    pub members: Membership,
+    pub rank: Option<u32>,
+    #[serde(default)]
+    pub origin: Option<Origin>,
+    #[serde(default)]
+    pub recipe: Option<Recipe>,
+    #[serde(default)]
+    pub masters: Vec<SocketAddr>,
+    /// Another launch of the job was running under the same `--dir`, so this one counts as a trial.
+    #[serde(default)]
+    pub began_beside_another: bool,
+    /// This machine joined it after its start.
+    #[serde(default)]
+    pub came_late: bool,
+    /// It evicts, has a master on another machine, and is not known to have ended.
+    #[serde(default)]
+    pub may_go_on: bool,
+    #[serde(default)]
+    pub has_etcd: bool,
+    /// Its name in etcd, if the user gave it one.
+    #[serde(default)]
+    pub etcd_job: Option<String>,
+    /// The latest of the job's launches that had been ruled out when it began.
+    #[serde(default)]
+    pub follows: Vec<LaunchId>,
+}
+
+impl LastLaunch {
+    /// Ids are times in milliseconds, so none comes near this.
+    const MAX_ID: LaunchId = LaunchId(1 << 60);
+
+    /// One of which nothing else is known.
+    pub fn new(id: LaunchId, job: Job, worker: String, members: Membership) -> Self {
+        Self {
+            id,
+            job,
+            worker,
+            members,
+            rank: None,
+            origin: None,
+            recipe: None,
+            masters: Vec::new(),
+            began_beside_another: false,
+            came_late: false,
+            may_go_on: false,
+            has_etcd: false,
+            etcd_job: None,
+            follows: Vec::new(),
+        }
+    }
+
+    /// Its job, as so many machines hold it.
+    pub fn as_earlier_job(&self, machines: usize) -> EarlierJob {
+        EarlierJob { job: self.job, origin: self.origin.clone(), recipe: self.recipe.clone(), machines }
+    }
+
+    /// Its `--job`.
+    pub fn name(&self) -> Option<&JobName> {
+        self.origin.as_ref()?.name.as_ref()
+    }
+
+    /// Whether the two are one launch, or one has taken over from the other.
+    pub fn is_in_line_with(&self, other: &Self) -> bool {
+        self.id == other.id || self.follows.contains(&other.id) || other.follows.contains(&self.id)
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.id < Self::MAX_ID && Membership::check_name(&self.worker).is_ok()
+    }
+}
