@@ -42,12 +42,18 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let status = args.run.recorded_status()?.map_or_else(|| args.run.status(), Ok)?;
-    let spec = &status.spec.clone().context("this master has never led, and knows of no job yet; give the leader")?;
+    let spec = &status
+        .spec
+        .clone()
+        .context("this master has never led, and knows of no job yet; give the leader")?;
     let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
     let own_manifests = args.run.own_manifests()?;
     let path = own_manifests.into_iter().find(is_the_jobs);
     let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
-    ensure!(args.manifest.is_some() || !path.as_os_str().is_empty(), "the master was given no corpus; give --manifest");
+    ensure!(
+        args.manifest.is_some() || !path.as_os_str().is_empty(),
+        "the master was given no corpus; give --manifest"
+    );
     let place = args.manifest.unwrap_or(ManifestPlace::Path(path));
     let manifest = place.open_existing()?;
     ensure!(manifest.digest() == spec.corpus, "{place} is not this job's manifest; give --manifest");
