@@ -81,6 +81,10 @@ impl<H: Copy + Ord> Ballot<H> {
     }
 
     /// Adds a holder, which can be done until the proposal. Returns whether it is to be sent the number.
+    ///
+    /// The holder must have been running since before the ballot began. Otherwise the promise of a process that has died
+    /// could count together with that of one which has forgotten what happened since. Such a proposal is never committed,
+    /// but it would outrank the committed record as the next base.
     pub fn ask(&mut self, holder: H, party: Party) -> bool {
         let is_new = !self.is_proposed() && !self.includes(holder);
         if is_new {

@@ -61,6 +61,9 @@ impl Case {
     pub fn ask(&self, mut state: State, master: usize, place: Place) -> Option<State> {
         let (seat, is_ledger) = (state.node(place).seat, place >= FIRST_LEDGER);
         let attempt = state.attempt_mut(master);
+        if attempt.began_before(seat) && !self.is_weak(Weakness::LatecomersAreAsked) {
+            return None;
+        }
         for namesake in if is_ledger { [place; 2] } else { [place, place ^ 1] } {
             if let Some((earlier, _)) = attempt.answers[namesake].take()
                 && (earlier == seat || !attempt.ballot.go_on_without(earlier.process))
@@ -165,6 +168,11 @@ impl Case {
 }
 
 impl Attempt {
+    /// Masters and processes take their ids from one count.
+    pub fn began_before(&self, seat: Seat) -> bool {
+        self.ballot.number().master.0 < seat.process.0
+    }
+
     /// Those under which a worker has answered.
     pub fn names(&self) -> u16 {
         (0..FIRST_LEDGER).filter(|&place| self.answers[place].is_some()).map(|place| 1 << (place / 2)).sum()

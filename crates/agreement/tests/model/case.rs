@@ -38,6 +38,7 @@ pub enum Weakness {
     OnlyLatestVotersCount,
     PromisesAreNotSaved,
     OwnLedgerCommits,
+    LatecomersAreAsked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

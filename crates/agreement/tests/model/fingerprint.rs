@@ -50,7 +50,8 @@ pub fn fingerprint(state: &State) -> u64 {
         hash.add(u64::from(node.backups) << 32 | record << 16 | rank(node.holder.promised()));
         for attempt in state.attempts.iter().flatten() {
             hash.add_seat(attempt.answers[place].map(|(seat, _)| seat));
-            hash.add(attempt.answers[place].map_or(0, |(_, progress)| progress as u64));
+            let is_latecomer = !attempt.ballot.is_proposed() && attempt.began_before(node.seat);
+            hash.add(attempt.answers[place].map_or(is_latecomer.into(), |(_, progress)| progress as u64));
         }
     };
     let of_name = |name: usize| {

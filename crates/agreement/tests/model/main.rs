@@ -110,11 +110,11 @@ fn two_masters_that_change_the_members_at_once_do_not_fork_a_job() {
 #[ignore = "takes minutes; `make model` runs it"]
 fn no_fault_that_a_job_must_survive_forks_it_in_a_deeper_search() {
     assert_no_fork(&[
-        Bounds { workers: 3, ballots: 3, interleaves: false, faults: 2 },
-        Bounds { workers: 2, ballots: 3, interleaves: false, faults: ANY },
-        Bounds { workers: 2, ballots: 3, interleaves: true, faults: 2 },
-        Bounds { workers: 3, ballots: 2, interleaves: true, faults: 5 },
-        Bounds { workers: 4, ballots: 2, interleaves: false, faults: 5 },
+        Bounds { workers: 3, ballots: 3, interleaves: false, faults: 1 },
+        Bounds { workers: 2, ballots: 3, interleaves: false, faults: 4 },
+        Bounds { workers: 2, ballots: 3, interleaves: true, faults: 3 },
+        Bounds { workers: 3, ballots: 2, interleaves: true, faults: 4 },
+        Bounds { workers: 4, ballots: 2, interleaves: false, faults: 3 },
     ]);
 }
 
@@ -125,6 +125,7 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
         with_two_voters(&[(OldDisk, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Replacement, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Wipe, 2), (OldLedger, 1)]),
+        Case { operator: Operator::Removes, ..Case::new(Two, &[(LedgerWipe, 1)]) },
         Case { operator: Operator::Forces, ..Case::new(Two, &[]) },
     ]);
 }
@@ -140,5 +141,6 @@ fn each_rule_is_needed() {
         without(Weakness::OnlyLatestVotersCount, &[]),
         without(Weakness::PromisesAreNotSaved, &[(Restart, 3), (LedgerWipe, 1)]),
         without(Weakness::OwnLedgerCommits, &[]),
+        Case { interleaves: true, ..without(Weakness::LatecomersAreAsked, &[(OldDisk, 2)]) },
     ]);
 }

@@ -36,8 +36,8 @@ pub struct Intake {
     of_other_runs: BTreeMap<String, (RunId, Time)>,
     /// More workers bring it than the run of the latest record.
     favoured_run: Option<RunId>,
-    /// The latest record came from a worker, and has no seal of these credentials.
-    is_hearsay: bool,
+    /// The last record that was taken, if it came from a worker and has no seal of these credentials.
+    hearsay: Option<BallotNumber>,
     /// An operator has said to believe such records.
     takes_hearsay: bool,
     /// Such a record is on offer, and nothing is decided meanwhile.
@@ -180,7 +180,7 @@ impl Council {
             let remote = &self.remotes[&link];
             let (name, label) = (remote.name().cloned(), remote.summary.record.clone());
             let (fetching_since, may_be_sealed) =
-                (remote.fetching_since, self.intake.is_hearsay && !remote.was_fetched);
+                (remote.fetching_since, self.goes_by_hearsay() && !remote.was_fetched);
             if let Some(line) =
                 name.zip(label.as_ref()).and_then(|(name, it)| self.objection_to_record(now, &name, it))
             {
@@ -242,7 +242,7 @@ impl Council {
             return self.dismiss(link, None, out);
         };
         let is_sealed = self.config.sealer.accepts(&record);
-        if !(self.is_ahead(&label) || is_sealed && self.intake.is_hearsay) {
+        if !(self.is_ahead(&label) || is_sealed && self.goes_by_hearsay()) {
             return;
         }
         match worker
@@ -277,6 +277,11 @@ impl Council {
         Some(line)
     }
 
+    /// If so, any sealed record takes the place of the latest, even an earlier one.
+    fn goes_by_hearsay(&self) -> bool {
+        self.latest().is_some_and(|latest| Some(latest.number) == self.intake.hearsay)
+    }
+
     /// At an operator's word.
     pub fn believe_unsealed_records(&mut self) {
         self.intake.takes_hearsay |= self.intake.doubt.is_some();
@@ -289,9 +294,9 @@ impl Council {
 
     /// Makes a record of another master's the latest.
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
-        let is_hearsay = is_from_a_worker && !self.config.sealer.accepts(&record);
+        let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
         let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
-        self.intake = Intake { is_hearsay, takes_hearsay: self.intake.takes_hearsay, ..Intake::default() };
+        self.intake = Intake { hearsay, takes_hearsay: self.intake.takes_hearsay, ..Intake::default() };
         self.numbering.hear(record.number);
         self.records.add(record);
         self.start_from_latest(follows, is_from_a_worker);

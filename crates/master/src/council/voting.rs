@@ -40,6 +40,7 @@ pub struct Motion {
 pub struct Round {
     ballot: Ballot<HolderId>,
     begins_generation: bool,
+    began_at: Time,
     proposed_at: Option<Time>,
     has_passed: bool,
 }
@@ -91,43 +92,67 @@ impl Council {
         let begins_generation =
             matches!(&motion, Some(Motion { quorum: Quorum::ByWord, word: Some(Word::Keep { .. }), .. }));
         self.round.take_if(|round| begins_generation && !round.begins_generation);
+        if self.has_latecomer(motion.as_ref()) {
+            self.round = None;
+        }
         if self.round.is_none() && (motion.is_some() || self.is_leading()) {
-            self.begin_round(begins_generation);
+            self.begin_round(now, begins_generation);
         }
         self.ask_holders(now, motion.as_ref(), out);
         motion.is_some_and(|motion| self.has_the_promises(now, &motion) && self.propose(now, motion))
     }
 
-    fn begin_round(&mut self, begins_generation: bool) {
+    /// Whether the ballot must begin again, to [ask](Ballot::ask) a holder that may have started after it began.
+    fn has_latecomer(&self, motion: Option<&Motion>) -> bool {
+        let Some(round) = self.round.as_ref().filter(|round| !round.ballot.is_proposed()) else {
+            return false;
+        };
+        self.remotes.iter().any(|(&link, remote)| {
+            remote.came_at > round.began_at
+                && !remote.place.is_listed_process
+                && self.is_to_be_asked(link, remote, motion)
+        })
+    }
+
+    fn is_to_be_asked(&self, link: LinkId, remote: &Remote, motion: Option<&Motion>) -> bool {
+        remote.is_present
+            && match remote.name() {
+                Some(name) => {
+                    remote.takes_part() || motion.is_some_and(|it| it.decisions.roster.members.contains(name))
+                }
+                None => self.peers.answers().any(|(_, answer)| answer == Some((link, PeerKind::Ledger))),
+            }
+    }
+
+    fn begin_round(&mut self, now: Time, begins_generation: bool) {
         let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
         if let Some(number) = self.numbering.take_next(begins_generation)
             && self.ledger.promise(HolderId::Own, run, number).is_ok()
         {
             let ballot = Ballot::new(number, HolderId::Own);
-            self.round = Some(Round { ballot, begins_generation, proposed_at: None, has_passed: false });
+            self.round = Some(Round {
+                ballot,
+                begins_generation,
+                began_at: now,
+                proposed_at: None,
+                has_passed: false,
+            });
         }
     }
 
     fn ask_holders(&mut self, now: Time, motion: Option<&Motion>, out: &mut Outbox) {
         let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
-        let Some(Round { ballot, .. }) = &mut self.round else { return };
-        let will_be_member =
-            |name: &String| motion.is_some_and(|it| it.decisions.roster.members.contains(name));
-        let (number, mut links) = (ballot.number(), Vec::new());
-        for (&link, remote) in self.remotes.iter_mut().filter(|(_, remote)| remote.is_present) {
-            let is_wanted = || match remote.name() {
-                Some(name) => remote.takes_part() || will_be_member(name),
-                None => self.peers.answers().any(|(_, answer)| answer == Some((link, PeerKind::Ledger))),
-            };
-            let holder = HolderId::Link(link);
-            if !ballot.includes(holder) && is_wanted() && ballot.ask(holder, remote.party.clone()) {
-                remote.asked_at = now;
-                links.push(link);
-            }
+        let Some(mut round) = self.round.take_if(|round| !round.ballot.is_proposed()) else { return };
+        let is_new = |&(&link, remote): &(&LinkId, &Remote)| {
+            !round.ballot.includes(HolderId::Link(link)) && self.is_to_be_asked(link, remote, motion)
+        };
+        let new = self.remotes.iter().filter(is_new).map(|(&link, remote)| (link, remote.party.clone()));
+        for (link, party) in new.collect::<Vec<_>>() {
+            round.ballot.ask(HolderId::Link(link), party);
+            self.remotes.entry(link).and_modify(|remote| remote.asked_at = now);
+            self.send(link, ToHolder::Ask(run, round.ballot.number()), out);
         }
-        for link in links {
-            self.send(link, ToHolder::Ask(run, number), out);
-        }
+        self.round = Some(round);
     }
 
     fn has_the_promises(&self, now: Time, motion: &Motion) -> bool {
