@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::Stage;
 use reshuffle_node::LinkId;
 use reshuffle_wire::control::{Goal, GoalProgress, Order, ToMaster, WorkerReport};
 
@@ -17,10 +17,10 @@ fn last_goal(stage: &Stage) -> Option<Goal> {
 }
 
 fn has_released(stage: &Stage) -> bool {
-    stage.orders_to(WORKERS[0]).any(|order| matches!(order, Order::Direct(it) if it.release.is_some()))
+    stage.status().epoch.is_some()
 }
 
-/// Both workers ask for epoch 0, and vote for long enough that a release can run its course.
+/// Both workers ask for epoch 0, and report for long enough that a release can run its course.
 fn report(stage: &mut Stage, ready_for: Option<Goal>, second_is_starved: bool) {
     let progress = ready_for.map(|goal| GoalProgress { goal: goal.id, ready: Some(0), ..Default::default() });
     for &worker in WORKERS.iter().cycle().take(20) {
@@ -28,11 +28,6 @@ fn report(stage: &mut Stage, ready_for: Option<Goal>, second_is_starved: bool) {
         let report =
             WorkerReport { roster_version: 1, asking: Some(0), progress, is_starved, ..Default::default() };
         stage.say(worker, &ToMaster::Worker(report));
-        let rounds = stage.orders_to(worker).filter_map(|order| match order {
-            Order::Poll(poll) => Some(poll.round),
-            _ => None,
-        });
-        stage.say(worker, &ToMaster::Vote { round: rounds.last().unwrap_or(0) });
     }
 }
 
@@ -40,7 +35,7 @@ fn report(stage: &mut Stage, ready_for: Option<Goal>, second_is_starved: bool) {
 fn a_slice_that_may_have_made_way_must_be_reported_again_before_a_release() {
     let mut stage = Stage::new(2, Default::default());
     for (link, name) in WORKERS.into_iter().zip(["w0", "w1"]) {
-        stage.greet(link, name, WORKER);
+        stage.greet_as_worker(link, name);
     }
     report(&mut stage, None, true);
     let yielding = last_goal(&stage);

@@ -1,0 +1,146 @@
+//! A worker with a real holder and no samples. Its slice is always ready.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use reshuffle_agreement::Refused;
+use reshuffle_node::LinkId;
+use reshuffle_plan::Epoch;
+use reshuffle_wire::{
+    ballot::{FromHolder, ToHolder},
+    control::{GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
+    patch::Patch,
+    record::{Decisions, HolderSummary, JobHolder, JobName, seat_of},
+};
+
+#[derive(Clone, Default)]
+pub struct Worker {
+    pub name: String,
+    pub job: Option<JobName>,
+    pub incarnation: u32,
+    pub info: WorkerInfo,
+    pub holder: JobHolder,
+    /// The master that it calls. It is down, or cut off from all, if there is none.
+    pub master: Option<usize>,
+    /// It keeps its link, and neither reads nor sends.
+    pub is_paused: bool,
+    /// It pauses as the next proposal reaches it.
+    pub pauses_at_a_proposal: bool,
+    /// It reports, but no save of a proposal ends.
+    pub has_hung_disk: bool,
+    pub asking: Option<Epoch>,
+    /// From the last directive.
+    pub told: Option<Decisions>,
+    /// The last `Refused` or `WrongJob`.
+    pub turned_away: Option<Order>,
+    pub(super) link: Option<(usize, LinkId)>,
+    pub(super) inbox: VecDeque<Order>,
+    pub(super) progress: Option<GoalProgress>,
+}
+
+/// A holder's part in an order. Returns its vote, if one is due.
+pub fn obey(holder: &mut JobHolder, order: &Order) -> Result<Option<FromHolder>, Refused> {
+    Ok(match order {
+        Order::Ballot(ToHolder::Fetch) => {
+            Some(FromHolder::Record(Arc::new(Patch::between(None, holder.record().ok_or(Refused)?))))
+        }
+        &Order::Ballot(ToHolder::Ask(run, ballot)) => {
+            Some(FromHolder::Promised { ballot, record: holder.promise(run, ballot)? })
+        }
+        Order::Ballot(ToHolder::Propose(patch)) => {
+            holder.accept(patch.apply(holder.record()).ok_or(Refused)?)?;
+            Some(FromHolder::Saved(patch.number()))
+        }
+        Order::Direct(directive) => {
+            if let Some(patch) = &directive.record {
+                holder.learn(patch.apply(holder.record()).ok_or(Refused)?);
+            }
+            None
+        }
+        _ => None,
+    })
+}
+
+impl Worker {
+    pub fn release(&self) -> Option<&Release> {
+        self.told.as_ref()?.release.as_ref()
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        Some(self.release()?.epoch)
+    }
+
+    /// Whether it has a committed record that lists this very process.
+    pub fn has_vote(&self) -> bool {
+        let seat = seat_of(self.info.folder_secret, self.incarnation);
+        self.holder.record().is_some_and(|it| it.is_committed && it.voters.get(&self.name) == Some(&seat))
+    }
+
+    pub fn was_told(&self, words: &str) -> bool {
+        matches!(&self.turned_away, Some(Order::WrongJob(line)) if line.contains(words))
+    }
+
+    pub fn drop_unread(&mut self) {
+        self.inbox.clear();
+    }
+
+    pub(super) fn hello(&mut self, master: usize) -> ToMaster {
+        (self.inbox, self.progress) = Default::default();
+        let info = WorkerInfo {
+            holder: HolderSummary::of(&self.holder),
+            dialled: master as u32,
+            ..self.info.clone()
+        };
+        let (job, name, role) = (self.job.clone(), self.name.clone(), RoleInfo::Worker(info).into());
+        ToMaster::Hello {
+            job,
+            term_seen: self.holder.promised().term,
+            name,
+            incarnation: self.incarnation,
+            role,
+        }
+    }
+
+    pub(super) fn report(&self) -> ToMaster {
+        let (release_serial, roster_version) =
+            self.told.as_ref().map_or((0, 0), |it| (it.serial(), it.roster.version));
+        let (asking, progress) = (self.asking.filter(|_| self.asking != self.epoch()), self.progress);
+        ToMaster::Worker(WorkerReport {
+            release_serial,
+            roster_version,
+            asking,
+            progress,
+            ..Default::default()
+        })
+    }
+
+    /// Returns its answers. If it refuses, it hangs up.
+    pub(super) fn read(&mut self) -> Result<Vec<ToMaster>, Refused> {
+        let mut answers = Vec::new();
+        while let Some(order) = self.inbox.front() {
+            let is_proposal = matches!(order, Order::Ballot(ToHolder::Propose(_)));
+            self.is_paused |= is_proposal && std::mem::take(&mut self.pauses_at_a_proposal);
+            if self.is_paused {
+                break;
+            }
+            match order {
+                Order::Direct(directive) => {
+                    let record =
+                        directive.record.as_ref().and_then(|patch| patch.apply(self.holder.record()));
+                    self.told = record.map(|record| record.payload).or(self.told.take());
+                    self.progress = directive.goal.map(|it| GoalProgress {
+                        goal: it.id,
+                        ready: Some(0),
+                        ..Default::default()
+                    });
+                }
+                &Order::Ping { number } => answers.push(ToMaster::Pong { number }),
+                Order::Refused(_) | Order::WrongJob(_) => self.turned_away = Some(order.clone()),
+                _ => {}
+            }
+            let vote = obey(&mut self.holder, order)?.filter(|_| !(is_proposal && self.has_hung_disk));
+            answers.extend(vote.map(ToMaster::Vote));
+            self.inbox.pop_front();
+        }
+        Ok(answers)
+    }
+}
