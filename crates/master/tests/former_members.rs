@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::Stage;
 use reshuffle_node::LinkId;
 use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
 
@@ -12,19 +12,15 @@ const OPERATOR: LinkId = LinkId(2);
 /// How many a worker is told of, once 2,000 with names of this length have left. They are the last to leave.
 fn remembered(name_bytes: usize) -> usize {
     let mut stage = Stage::new(1, Default::default());
-    stage.greet(W0, "w0", WORKER);
+    stage.greet_as_worker(W0, "w0");
     stage.say(W0, &ToMaster::Worker(Default::default()));
     let names: Vec<_> = (0..2000).map(|number| format!("{number:0name_bytes$}")).collect();
     for some in names.chunks(100) {
         stage.say(OPERATOR, &ToMaster::ChangeMembers { add: some.into(), remove: Vec::new(), force: false });
         stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: some.into(), force: false });
     }
-    let rosters = stage.orders_to(W0).filter_map(|order| match order {
-        Order::Direct(directive) => directive.roster,
-        _ => None,
-    });
-    let removed = rosters.last().unwrap().removed;
-    assert!(names.ends_with(&removed));
+    let removed = &stage.holders[&W0].record().unwrap().payload.roster.removed;
+    assert!(names.ends_with(removed));
     removed.len()
 }
 
@@ -41,10 +37,9 @@ fn an_operator_hears_that_a_worker_is_back_once_that_worker_knows_or_is_given_up
     for (w1_version, ticks) in [(3, 1), (2, 10)] {
         let mut stage = Stage::new(3, Default::default());
         for (link, name) in [(W0, "w0"), (W1, "w1"), (W2, "w2")] {
-            stage.greet(link, name, WORKER);
+            stage.greet_as_worker(link, name);
             stage.say(link, &knowing(1));
         }
-        stage.answer_polls(&[W0, W1, W2]);
         stage.say(
             LinkId(4),
             &ToMaster::ChangeMembers { add: Vec::new(), remove: vec!["w1".into()], force: false },
@@ -53,9 +48,7 @@ fn an_operator_hears_that_a_worker_is_back_once_that_worker_knows_or_is_given_up
             OPERATOR,
             &ToMaster::ChangeMembers { add: vec!["w1".into()], remove: Vec::new(), force: false },
         );
-        for worker in [W0, W2] {
-            stage.say(worker, &stage.having_saved(worker));
-        }
+        [W0, W2].into_iter().for_each(|worker| stage.say(worker, &knowing(3)));
         assert_eq!(stage.orders_to(OPERATOR).count(), 0);
         (0..ticks).for_each(|_| stage.say(W1, &knowing(w1_version)));
         assert!(matches!(Vec::from_iter(stage.orders_to(OPERATOR))[..], [Order::Status(_)]));

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::Stage;
 use reshuffle_node::{Action, LinkId};
 use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
 
@@ -12,7 +12,7 @@ fn workers_are_told_only_the_addresses_of_members_and_only_short_ones() {
     let workers =
         [("w0", "a:1".into()), ("w1", "b:1".into()), ("w2", "c".repeat(999)), ("guest", "d:1".into())];
     for (link, (name, address)) in (1..).map(LinkId).zip(workers) {
-        stage.greet(link, name, WORKER);
+        stage.greet_as_worker(link, name);
         stage.say(link, &ToMaster::Worker(WorkerReport { address: Some(address), ..Default::default() }));
     }
     (0..10).for_each(|_| stage.say(LinkId(1), &ToMaster::Worker(Default::default())));
@@ -29,7 +29,7 @@ fn callers_that_are_no_members_can_leave_only_so_many_checkpoints() {
     let turned_away = |count_of: fn(u64) -> u64| {
         let mut stage = Stage::new(1, Default::default());
         for guest in 1..=10 {
-            stage.greet(LinkId(guest), &format!("guest{guest}"), WORKER);
+            stage.greet_as_worker(LinkId(guest), &format!("guest{guest}"));
             let megabyte = format!("{names}:{}", count_of(guest)).parse().unwrap();
             stage.say(LinkId(guest), &ToMaster::Checkpoint(megabyte));
         }
@@ -41,7 +41,7 @@ fn callers_that_are_no_members_can_leave_only_so_many_checkpoints() {
 #[test]
 fn a_workers_words_are_passed_on_without_control_characters() {
     let mut stage = Stage::new(1, Default::default());
-    stage.greet(LinkId(1), "w0", WORKER);
+    stage.greet_as_worker(LinkId(1), "w0");
     let problem = Some("a\x1b]52\x07b\u{9b}c\nd".into());
     stage.say(LinkId(1), &ToMaster::Worker(WorkerReport { problem, is_blocked: true, ..Default::default() }));
     stage.say(LinkId(2), &ToMaster::AskStatus);
