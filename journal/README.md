@@ -62,6 +62,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
 - [Electing through etcd](electing-through-etcd.md): standby masters
+- [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for
+- [Machines and processes](machines-and-processes.md): what launchers' variables count
 - [A launch is an operator's act](a-launch-is-an-act.md): going on with a minority of the machines
 - [One line on every machine](one-line-on-every-machine.md): `reshuffle run`
 - [One recipe under every scheduler](one-recipe-under-every-scheduler.md): Slurm and systemd

@@ -116,7 +116,7 @@ echo "ok: a missing corpus fails the job instead of holding the machines"
 # No recipe: the one line under srun. The master's machine is then lost, and the two that are left go on.
 reshuffle credentials credentials 2>/dev/null
 launch() {
-    srun --label --nodelist "$1" --ntasks-per-node 1 reshuffle run --credentials credentials --dir local -- \
+    srun --label --nodelist "$1" --ntasks-per-node 1 reshuffle run --job lost --credentials credentials --dir local -- \
         python -m torch.distributed.run "$repository/examples/train.py" digits --checkpoint lost.pt --epochs "$2" \
         >"$1.out" 2>&1 || fail "the launch on $1 failed"
 }

@@ -165,6 +165,6 @@ def test_a_checkpoint_names_the_members_with_which_new_machines_can_resume_it(si
     assert launch("b")[0] == 0
     code, said = launch("c")
     assert code == 1
-    code, said = launch("c", "--members", re.search(r"StateMismatch.*--members ([\w,]+)", said)[1])
+    code, said = launch("c", "--members", re.search(r"StateMismatch.*members\W+(w\d)", said)[1])
     assert (code, said.splitlines()[-1]) == (0, f"left {len(corpus) - 5}")
     assert_refused_by_all(site.launch("c", "--members", "w0,w1"), "--members names 2 workers")
