@@ -82,6 +82,15 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))
 
 
+def test_the_first_launch_with_a_name_adopts_a_stored_job(site, saved):
+    machines = site.launch(MACHINES, "--job", "mine")
+    assert keys_on(machines, EPOCH) == saved["run"]
+    finish(machines)
+    for log in (machine.dir / f"mine/logs/w{rank}.log" for rank, machine in enumerate(machines)):
+        assert re.search(r"origin: Own, kept: \d+, dropped: 0", log.read_text())
+    assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 1))
+
+
 def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site, saved):
     shutil.copy(site.folder / "up/manifest", site.folder)
     (site.folder / "corpus").rename(site.folder / "on the far side")
