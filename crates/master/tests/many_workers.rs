@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use common::{TestLedger, body_of, config, start_master, status_of};
 use reshuffle_master::{Master, MasterConfig};
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
@@ -57,12 +58,14 @@ struct Crowd {
     /// By worker.
     links: Vec<LinkId>,
     report: WorkerReport,
+    /// All are sent the same first record, which takes long to decode.
+    last_read: Option<(Bytes, Order)>,
     cost: Cost,
 }
 
 impl Crowd {
     fn new(workers: u64) -> Self {
-        let (ledger, out, now, held, report, cost) = Default::default();
+        let (ledger, out, now, held, report, last_read, cost) = Default::default();
         let master = start_master(config(workers as usize), &ledger, now);
         Self {
             workers,
@@ -73,6 +76,7 @@ impl Crowd {
             held,
             links: vec![LinkId(0); workers as usize],
             report,
+            last_read,
             cost,
         }
     }
@@ -135,8 +139,10 @@ impl Crowd {
     fn answer(&mut self, action: Action) {
         let Action::Send { link, head, .. } = action else { panic!("{action:?}") };
         self.cost.bytes += head.len() as u64;
+        self.last_read.take_if(|(bytes, _)| *bytes != head);
+        let read = || (head.clone(), message::decode::<FromMaster>(&head[LENGTH_BYTES..]).unwrap().order);
         let held = &mut self.held[link.0 as usize];
-        let vote = match message::decode::<FromMaster>(&head[LENGTH_BYTES..]).unwrap().order {
+        let vote = match self.last_read.get_or_insert_with(read).1.clone() {
             Order::Ballot(ToHolder::Ask(_, ballot)) => FromHolder::Promised { ballot, record: *held },
             Order::Ballot(ToHolder::Propose(patch)) => FromHolder::Saved(*held.insert(patch.number())),
             Order::Direct(directive) => {

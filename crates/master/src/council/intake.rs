@@ -38,8 +38,8 @@ pub struct Intake {
     favoured_run: Option<RunId>,
     /// The last record that was taken, if it came from a worker and has no seal of these credentials.
     hearsay: Option<BallotNumber>,
-    /// The latest record is the copy in this master's folder.
-    is_recalled: bool,
+    /// A master's folder has had a record of this run, so it is no mere leftover on a worker's disk.
+    is_from_a_master: bool,
     /// An operator has said to believe such records.
     takes_hearsay: bool,
     /// Such a record is on offer, and nothing is decided meanwhile.
@@ -298,7 +298,13 @@ impl Council {
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
         let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
         let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
-        self.intake = Intake { hearsay, takes_hearsay: self.intake.takes_hearsay, ..Intake::default() };
+        let is_from_a_master = !is_from_a_worker || follows && self.intake.is_from_a_master;
+        self.intake = Intake {
+            hearsay,
+            is_from_a_master,
+            takes_hearsay: self.intake.takes_hearsay,
+            ..Intake::default()
+        };
         self.numbering.hear(record.number);
         self.records.add(record);
         self.start_from_latest(follows, is_from_a_worker);
@@ -307,13 +313,12 @@ impl Council {
     /// Starts from a record that no holder here vouches for.
     pub fn recall(&mut self, record: JobRecord) {
         self.adopt(record, false);
-        self.intake.is_recalled = true;
     }
 
-    /// Forgets a record that this master has only been shown, once no holder that is connected has that run.
+    /// Forgets a record that only workers have shown, once no holder that is connected has that run.
     pub fn forget_unheld_record(&mut self) {
         let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
-        if !self.intake.is_recalled && self.latest().is_some_and(|record| !is_held(record.run)) {
+        if !self.intake.is_from_a_master && self.latest().is_some_and(|record| !is_held(record.run)) {
             (self.records, self.intake) = Default::default();
             self.start_from_latest(false, false);
         }

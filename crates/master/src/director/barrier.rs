@@ -57,9 +57,9 @@ impl Director {
         self.release_asked_for().is_some()
     }
 
-    /// Whether no member has taken its request back. One that has hung up since its vote has not.
+    /// Whether no member has taken its request back. One that has hung up may have, just before it voted.
     pub fn all_still_ask(&self) -> bool {
-        self.members().all(|(_, slot)| slot.report.is_none() || self.asks_for_the_goal(slot))
+        self.members().all(|(_, slot)| self.asks_for_the_goal(slot))
     }
 
     pub fn note_release_proposed(&mut self, now: Time) {
