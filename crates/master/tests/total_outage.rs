@@ -3,7 +3,7 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::Stage;
 use reshuffle_node::LinkId;
 use reshuffle_plan::{Needs, SEGMENTS};
 use reshuffle_wire::control::{GoalId, GoalProgress, Order, RoleInfo, SenderReport, ToMaster, WorkerReport};
@@ -41,7 +41,7 @@ fn report(stage: &mut Stage, worker: LinkId) {
 fn stream_under_way() -> Stage {
     let mut stage = Stage::new(2, Default::default());
     for (link, name) in WORKERS.into_iter().zip(["w0", "w1"]) {
-        stage.greet(link, name, WORKER);
+        stage.greet_as_worker(link, name);
         stage.say(link, &ToMaster::Worker(asking()));
     }
     stage.greet(SENDER, "s0", RoleInfo::Sender { corpus: [0; 32] });

@@ -1,0 +1,200 @@
+//! Who begins a job, and how a new job is told from one that has lost its master.
+
+mod common;
+
+use common::{Job, change, config, named};
+use reshuffle_wire::control::ToMaster;
+
+#[test]
+fn a_named_job_is_founded_only_by_init_and_only_once_all_its_workers_have_come() {
+    let mut job = Job::new(named(3), 1);
+    assert!(!job.leads(0) && job.advice(0).contains("reshuffle init"));
+    job.route(&[2], None);
+    assert!(job.confirms(0, ToMaster::Init) && !job.leads(0));
+    job.restart_master(0);
+    job.route(&[2], Some(0));
+    assert!(job.leads(0));
+}
+
+#[test]
+fn init_changes_nothing_in_a_job_that_any_holder_has() {
+    for wiped in [&[][..], &[0, 1], &[0, 1, 2]] {
+        let mut job = Job::running(3, 2);
+        let run = job.status(0).run;
+        job.wipe(wiped);
+        job.wipe_master(0);
+        assert!(job.confirms(0, ToMaster::Init));
+        job.run_for(5);
+        assert_eq!((job.status(0).run, job.status(0).epoch), (run, Some(0)));
+    }
+}
+
+#[test]
+fn a_new_job_begins_while_its_standby_is_not_running() {
+    for config in [config(1), named(1)] {
+        let mut job = Job::new(config, 3);
+        job.stop_master(2);
+        job.restart_master(1);
+        assert!(job.begun().status(0).leads);
+    }
+}
+
+#[test]
+fn an_unnamed_job_is_founded_only_by_the_master_that_is_listed_first() {
+    let mut job = Job::new(config(1), 2);
+    job.route(&[0], Some(1));
+    assert!(!job.leads(1));
+    job.route(&[0], Some(0));
+    assert!(job.leads(0));
+}
+
+#[test]
+fn no_master_begins_an_unnamed_job_that_another_master_has() {
+    let mut job = Job::new(config(1), 2).begun();
+    let run = job.status(0).run;
+    job.wipe(&[0]);
+    job.wipe_master(0);
+    assert_eq!((job.leads(0), job.status(0).run), (false, run));
+    assert!(job.advice(0).contains("keep --force"));
+}
+
+#[test]
+fn a_master_that_has_heard_of_another_ones_job_does_not_begin_it_again_when_that_falls_silent() {
+    for config in [named(1), config(1)] {
+        let mut job = Job::new(config, 2).begun();
+        job.wipe(&[0]);
+        job.wipe_master(0);
+        job.run_for(1);
+        job.stop_master(1);
+        assert!(!job.leads(0) && job.advice(0).contains("keep --force"), "{:?}", job.config.job);
+    }
+}
+
+#[test]
+fn a_wiped_first_master_and_first_members_do_not_begin_the_job_again() {
+    let mut job = Job::running(1, 2);
+    job.are_masters_cut_off = true;
+    job.wipe(&[0]);
+    job.wipe_master(0);
+    job.run_for(60);
+    assert_eq!((job.status(0).run, &job.workers[0].told), (None, &None));
+}
+
+/// A job of four has left its folders. The first master and these workers start on empty ones, under another name.
+fn beside_leftovers(new: &[usize]) -> Job {
+    let mut job = Job::running(4, 2);
+    job.config.job = "new".parse().ok();
+    job.wipe_master(0);
+    job.wipe(new);
+    new.iter().for_each(|&worker| job.workers[worker].job = job.config.job.clone());
+    job
+}
+
+#[test]
+fn a_new_job_does_not_resume_one_whose_worker_was_left_running() {
+    let mut job = beside_leftovers(&[1, 2, 3]);
+    assert!(job.confirms(0, ToMaster::Init) && job.workers[0].was_told("another job"));
+    assert_eq!((job.leads(0), job.status(0).epoch), (false, None));
+}
+
+#[test]
+fn a_new_job_does_not_resume_one_that_has_left_half_of_its_folders() {
+    let mut job = beside_leftovers(&[2, 3]);
+    job.restart(&[0, 1]);
+    job.workers.iter_mut().for_each(|worker| worker.job = "new".parse().ok());
+    assert!(job.confirms(0, ToMaster::Init) && job.workers[0].was_told("an empty --dir"));
+    assert_eq!((job.leads(0), job.status(0).epoch), (false, None));
+}
+
+#[test]
+fn a_new_job_begins_whether_an_earlier_job_at_its_standbys_address_runs_or_is_stopped() {
+    for is_stopped in [false, true] {
+        let mut job = beside_leftovers(&[0, 1, 2, 3]);
+        let earlier = job.ledgers[1].0.borrow().saved.clone().unwrap().holder;
+        job.route(&[0], Some(1));
+        job.run_for(1);
+        assert!(job.workers[0].was_told("another job") && job.workers[0].told.is_none());
+        job.route(&[0], Some(0));
+        if is_stopped {
+            job.stop_master(1);
+        }
+        let job = job.begun();
+        assert_ne!(job.status(0).run, earlier.record().map(|record| record.run));
+        assert_eq!(job.ledgers[1].0.borrow().saved.as_ref().unwrap().holder, earlier);
+    }
+}
+
+/// An unnamed job after a power cut that has left only so many folders, and not the master's.
+fn with_folders(folders: usize, workers: usize) -> Job {
+    let mut job = Job::new(config(workers), 1).begun();
+    job.wipe_master(0);
+    job.restart(&Vec::from_iter(0..folders));
+    job.wipe(&Vec::from_iter(folders..workers));
+    job.workers.iter_mut().for_each(|worker| worker.asking = None);
+    job
+}
+
+#[test]
+fn a_master_with_no_record_resumes_from_half_of_the_folders_with_no_operator() {
+    for (folders, workers) in [(1, 1), (1, 2), (2, 3), (2, 4)] {
+        let mut job = with_folders(folders, workers);
+        assert_eq!((job.leads(0), job.workers[0].epoch()), (true, Some(0)));
+    }
+}
+
+/// A job that has lost its record and its other disks looks the same, so an operator must say which it is.
+#[test]
+fn a_new_unnamed_job_does_not_resume_a_leftover_that_has_the_same_workers() {
+    for (workers, is_new) in [(3, true), (3, false), (4, true), (4, false)] {
+        let mut job = with_folders(1, workers);
+        assert!(!job.leads(0) && job.workers.iter().all(|worker| worker.told.is_none()));
+        assert!(["keep --force", "empty those folders"].iter().all(|it| job.advice(0).contains(it)));
+        if is_new {
+            job.wipe(&[0])
+        } else {
+            assert!(job.confirms(0, change(&[], &[], true)))
+        }
+        assert_eq!((job.leads(0), job.workers[1].epoch()), (true, Some(0).filter(|_| !is_new)));
+    }
+}
+
+#[test]
+fn an_unnamed_job_that_has_shrunk_to_one_worker_is_resumed_only_if_that_has_run_throughout() {
+    for has_run in [true, false] {
+        let mut job = Job::new(config(3), 1).begun();
+        assert!(job.confirms(0, change(&[], &["w1", "w2"], false)));
+        job.run_for(1);
+        job.wipe_master(0);
+        job.wipe(&[1, 2]);
+        if !has_run {
+            job.restart(&[0]);
+        }
+        assert_eq!((job.leads(0), job.advice(0).contains("keep --force")), (has_run, !has_run));
+    }
+}
+
+#[test]
+fn blank_first_members_begin_no_job_while_another_worker_offers_one_that_began_with_them() {
+    let mut job = Job::new(config(3), 1).begun();
+    job.start_worker("w3");
+    assert!(job.confirms(0, change(&["w3"], &[], false)));
+    job.run_for(1);
+    job.wipe_master(0);
+    job.wipe(&[0, 1, 2]);
+    assert!(!job.leads(0));
+}
+
+#[test]
+fn a_job_that_has_begun_takes_nothing_from_a_worker_of_another_run() {
+    let mut job = with_folders(1, 3);
+    let leftover = job.workers[0].holder.clone();
+    job.wipe(&[0]);
+    assert!(job.leads(0));
+    job.route(&[1, 2], None);
+    for name in ["w1", "w3"] {
+        let worker = job.start_worker(name);
+        job.workers[worker].holder = leftover.clone();
+        assert_eq!((job.leads(0), job.status(0).epoch), (false, None));
+        assert!(job.workers[worker].was_told("another run"));
+    }
+}
