@@ -98,7 +98,6 @@ impl Master {
     pub(crate) fn hears_all_it_was_given(&self, now: Time) -> bool {
         let given = &self.config.members;
         self.council.has_heard_the_other_masters(now)
-            && given.names().iter().all(|name| self.director.hears(now, name))
             && self.council.quorum_for(given, false, Some(&self.word_to_begin(given))).is_some()
     }
 
@@ -159,8 +158,9 @@ impl Master {
             )
         };
         let upkeep = || {
-            let is_due = self.has_quorum(now) && self.council.needs_a_ballot(now, self.woke_at);
-            is_due.then(|| motion(Purpose::Upkeep, base.clone(), None))?
+            self.council
+                .needs_a_ballot(now, self.woke_at)
+                .then(|| motion(Purpose::Upkeep, base.clone(), None))?
         };
         requested.or_else(eviction).or_else(upkeep).or_else(|| {
             let (release, is_early) = release?;

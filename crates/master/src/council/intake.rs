@@ -6,7 +6,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshuffle_agreement::Attendance;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_wire::{
     ballot::{LedgerReport, ToHolder},
@@ -326,8 +325,10 @@ impl Council {
 
     fn start_from_latest(&mut self, follows_the_last: bool, is_from_a_worker: bool) {
         if !follows_the_last {
-            self.attendance = Attendance::default();
-            self.remotes.values_mut().for_each(|it| (it.is_examined, it.is_present) = (false, false));
+            (self.attendance, self.in_reach) = Default::default();
+            self.remotes
+                .values_mut()
+                .for_each(|it| (it.is_examined, it.is_present, it.is_in_reach) = Default::default());
             // Their next reports show whether they are of this run.
             self.remotes.retain(|_, remote| !remote.is_ledger());
         }

@@ -32,7 +32,12 @@ use reshuffle_wire::{
 };
 
 use self::{
-    intake::Intake, ledger::OwnLedger, peers::Peers, records::Records, remote::Remote, voting::Round,
+    intake::Intake,
+    ledger::OwnLedger,
+    peers::Peers,
+    records::Records,
+    remote::{GONE_AFTER, Remote},
+    voting::Round,
 };
 pub use self::{ledger::Ledger, remote::MOST_MASTERS, seals::Sealer, voting::Motion};
 use crate::{Logbook, MasterConfig, director::SILENT_AFTER};
@@ -61,6 +66,8 @@ pub struct Council {
     numbering: Numbering,
     /// The workers that are present, against the latest record.
     attendance: Attendance,
+    /// Likewise, with those that may only have stalled. In a large job, not all are ever present at once.
+    in_reach: Attendance,
     round: Option<Round>,
     /// The term of this master's last commit, and when that was proposed.
     last_commit: Option<(Term, Time)>,
@@ -77,6 +84,7 @@ impl Council {
             Default::default();
         let ledger = OwnLedger::new(ledger, holder);
         let mut council = Self {
+            in_reach: Attendance::default(),
             config,
             ledger,
             remotes,
@@ -201,6 +209,7 @@ impl Council {
     fn remove_remote(&mut self, link: LinkId) {
         if let Some(name) = self.remotes.remove(&link).as_ref().and_then(Remote::name) {
             self.attendance.leave(name);
+            self.in_reach.leave(name);
         }
         self.go_on_without(link);
     }
@@ -210,14 +219,20 @@ impl Council {
         self.examine_holders(now, out);
         let run = self.latest().map(|record| record.run);
         for remote in self.remotes.values_mut() {
-            let is_present = remote.is_examined && now < remote.heard_at + SILENT_AFTER;
-            match (&remote.party, mem::replace(&mut remote.is_present, is_present), is_present) {
-                (Party::Worker { name, seat }, false, true) => {
-                    let has_record = run.is_some_and(|run| remote.has_record_of(run));
-                    self.attendance.arrive(name, Attendee { seat: *seat, has_record });
+            let has_record = run.is_some_and(|run| remote.has_record_of(run));
+            let measures = [
+                (&mut self.attendance, &mut remote.is_present, SILENT_AFTER),
+                (&mut self.in_reach, &mut remote.is_in_reach, GONE_AFTER),
+            ];
+            for (attendance, counted, patience) in measures {
+                let counts = remote.is_examined && now < remote.heard_at + patience;
+                match (&remote.party, mem::replace(counted, counts), counts) {
+                    (Party::Worker { name, seat }, false, true) => {
+                        attendance.arrive(name, Attendee { seat: *seat, has_record })
+                    }
+                    (Party::Worker { name, .. }, true, false) => attendance.leave(name),
+                    _ => {}
                 }
-                (Party::Worker { name, .. }, true, false) => self.attendance.leave(name),
-                _ => {}
             }
         }
         if !self.has_etcd() {
@@ -243,6 +258,7 @@ impl Council {
     /// The latest record has changed.
     fn recount(&mut self) {
         self.attendance.set_base(self.records.latest());
+        self.in_reach.set_base(self.records.latest());
         for remote in self.remotes.values_mut() {
             remote.find_place(self.records.latest());
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reshuffle_agreement::{Grounds, Quorum, Word};
+use reshuffle_agreement::{Attendance, Grounds, Quorum, Word};
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
@@ -58,10 +58,16 @@ impl Council {
         let quorum = match word {
             _ if self.is_in_doubt() => return None,
             Some(Word::Begin { names }) => {
-                return (!names.is_empty() && names.iter().all(|name| self.attendance.has(name)))
+                return (!names.is_empty() && names.iter().all(|name| self.in_reach.has(name)))
                     .then_some(Quorum::ByWord);
             }
-            _ => self.attendance.succession(members.names(), self.grounds(is_late, word))?.1,
+            _ => {
+                let count =
+                    |workers: &Attendance| workers.succession(members.names(), self.grounds(is_late, word));
+                // A silent majority may have gone on to another master, and a ballot here would only disturb that one.
+                let with_the_stalled = || count(&self.in_reach).filter(|(_, quorum)| *quorum != Quorum::Warm);
+                count(&self.attendance).or_else(with_the_stalled)?.1
+            }
         };
         (matches!(word, Some(Word::Keep { is_forced: true, .. })) || !self.may_be_left_over())
             .then_some(quorum)

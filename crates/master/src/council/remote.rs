@@ -30,6 +30,8 @@ pub struct Remote {
     pub is_examined: bool,
     /// It is examined, and has been heard lately.
     pub is_present: bool,
+    /// It is examined, and has not been silent for [`GONE_AFTER`].
+    pub is_in_reach: bool,
     /// When it was last asked for a promise.
     pub asked_at: Time,
     pub place: Place,
@@ -56,6 +58,7 @@ impl Remote {
             was_fetched: false,
             is_examined: false,
             is_present: false,
+            is_in_reach: false,
             asked_at: now,
             place: Place::default(),
         }

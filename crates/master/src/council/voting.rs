@@ -115,7 +115,7 @@ impl Council {
     }
 
     fn is_to_be_asked(&self, link: LinkId, remote: &Remote, motion: Option<&Motion>) -> bool {
-        remote.is_present
+        remote.is_in_reach
             && match remote.name() {
                 Some(name) => {
                     remote.takes_part() || motion.is_some_and(|it| it.decisions.roster.members.contains(name))
@@ -175,14 +175,20 @@ impl Council {
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
         };
         let Some(round) = &mut self.round else { return false };
+        let mut without_the_silent = round.ballot.clone();
         for (&link, remote) in &self.remotes {
             if !(remote.is_present || needs_every_member && remote.place.is_member) {
-                _ = round.ballot.go_on_without(HolderId::Link(link));
+                _ = without_the_silent.go_on_without(HolderId::Link(link));
             }
         }
         let origin = Record::origin(self.config.fresh_run, decisions.clone());
-        let (base, members) = (self.records.latest().unwrap_or(&origin), decisions.roster.members.clone());
-        let Some(proposal) = round.ballot.propose(base, members.names(), decisions, circumstances) else {
+        let (base, members) = (self.records.latest().unwrap_or(&origin), decisions.roster.members.names());
+        let propose =
+            |ballot: &mut Ballot<_>| ballot.propose(base, members, decisions.clone(), circumstances);
+        let proposal = propose(&mut without_the_silent).inspect(|_| round.ballot = without_the_silent);
+        let Some(proposal) =
+            proposal.or_else(|| (quorum != Quorum::Warm).then(|| propose(&mut round.ballot))?)
+        else {
             return false;
         };
         tracing::debug!(number = ?proposal.number, ?quorum, "proposing");
