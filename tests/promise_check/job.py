@@ -234,6 +234,8 @@ class Job:
         self.uncut()
         for host in rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
+        if not self.outdated:
+            self.init()
         self.start_trainers(WORKERS, 0, early=rng.random() < 0.3)
         self.watchers = [
             threading.Thread(target=self.watch, args=[master]) for master in [None, *self.masters]
@@ -301,7 +303,17 @@ class Job:
                 *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
             ],
         }[host[0]]
-        return [self.program(host), *flags, "--name", host, *self.keys]
+        job = [] if host in self.outdated else ["--job", "promises"]
+        return [self.program(host), *flags, *job, "--name", host, *self.keys]
+
+    def init(self):
+        """Founds the job, or gives it its name after an upgrade. The masters may have yet to listen."""
+        for _ in range(60):
+            code, _, text = self.command("init", self.addresses(), timeout=60)
+            if code == 0:
+                return
+            time.sleep(0.5)
+        self.note("exit", node="init", code=code, text=text)
 
     def start(self, host):
         with self.lock, open(self.root / f"{host}.log", "a") as log:

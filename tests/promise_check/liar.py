@@ -1,6 +1,6 @@
-"""Stands between a real worker and the masters, and falsifies what its first message says of the past.
+"""Stands between a real worker and the masters, and falsifies what its hello and its record say of the past.
 
-Towards the masters it has only the worker's key. It knows how messages are framed, and none of their layout.
+Towards the masters it has only the worker's key. It knows how messages are framed, and little of their layout.
 Its one argument is JSON: see `Job.lie`.
 """
 
@@ -27,23 +27,29 @@ def tls(role, protocol):
     return context
 
 
-def falsified(value, rng, key=None):
+def falsified(value, key=None):
+    """Every lie has the same step, so that the record is the one that the hello has named."""
+    step = random.Random(me["seed"]).choice([1, 1, 2, 1000])
     if isinstance(value, dict):
-        return {name: falsified(inner, rng, name) for name, inner in value.items()}
-    if key == "members" and isinstance(value, list) and rng.random() < 0.7:
-        return sorted(rng.sample(me["names"], rng.randint(1, len(me["names"]))))
-    if key in ("term", "term_seen", "serial", "epoch", "version") and rng.random() < 0.7:
-        return value + rng.choice([1, 1, 2, 1000]) if type(value) is int else value
-    return [falsified(inner, rng) for inner in value] if isinstance(value, list) else value
+        return {name: falsified(inner, name) for name, inner in value.items()}
+    if key == "members" and isinstance(value, list):
+        return sorted(random.Random(me["seed"]).sample(me["names"], len(me["names"]) // 2))
+    if key in ("promised", "number") and isinstance(value, list):
+        return [*value[:2], value[2] + step, *value[3:]]
+    if key == "Set":
+        return [value[0] + step, *map(falsified, value[1:])]
+    if key in ("term", "term_seen", "serial", "epoch", "version") and type(value) is int:
+        return value + step
+    return list(map(falsified, value)) if isinstance(value, list) else value
 
 
 async def pump(reader, writer, lies):
     with contextlib.suppress(OSError, EOFError), contextlib.closing(writer):
         while True:
             body = await reader.readexactly(struct.unpack("<I", await reader.readexactly(4))[0])
-            if lies and b"Hello" in body[:10]:
-                hello = msgpack.unpackb(body[2:-4], strict_map_key=False)
-                lie = falsified(hello, random.Random(me["seed"]))
+            if lies and (b"Hello" in body[:10] or b"Record" in body[:20]):
+                truth = msgpack.unpackb(body[2:-4], strict_map_key=False)
+                lie = falsified(truth)
                 body = body[:2] + msgpack.packb(lie)
                 body += struct.pack("<I", zlib.crc32(body))
                 print(f"lied: {lie}", flush=True)

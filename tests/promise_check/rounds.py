@@ -647,6 +647,7 @@ def upgrade(job):
         job.start(host)
         time.sleep(job.rng.uniform(0, 0.3))
     job.outdated.clear()
+    job.init()
     restart_trainers(job, "all restart")
 
 
