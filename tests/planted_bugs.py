@@ -36,9 +36,12 @@ FIRST_SEEDS = {
     "forgeries": 7_000_000_000,
     "operators": 8_000_000_000,
     "replacements": 9_000_000_000,
+    "ledgers": 10_000_000_000,
+    "upgrades": 11_000_000_000,
+    "stalls": 12_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow owners": 50, "capped peers": 5}
+THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -46,13 +49,15 @@ ENOUGH_BREACHES = 5
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "worker/src/cache/mod.rs"
 DISCARDS = "worker/src/trainers/discards.rs"
-ELECTION = "master/src/election.rs"
+BALLOT = "agreement/src/ballot.rs"
+QUORUM = "agreement/src/quorum.rs"
+BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
 LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
-MASTERS_IGNORE_THE_TERM = (ELECTION, "if term <= self.election.highest_term ||", "if true ||")
+MASTERS_IGNORE_THE_TERM = ("agreement/src/number.rs", "self.highest_term.max(term);", "self.highest.term;")
 BUGS = {
     "take the validation part out of the spare": [
         (
@@ -95,13 +100,13 @@ BUGS = {
     ],
     "end an early start's period before every slice is whole": [
         (
-            "master/src/early_start.rs",
+            "master/src/director/early_start.rs",
             "iter().all(|it| it.ready.is_some())",
             "iter().any(|it| it.ready.is_some())",
         ),
     ],
     "start early though some trainers did not ask to": [
-        ("master/src/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
+        ("master/src/director/early_start.rs", "slot.asks_early() && slot.progress", "slot.progress"),
     ],
     "let a trainer read what is not durable yet": [
         ("worker/src/trainers/listing.rs", "store().is_durable(sample)", "store().is_written(sample)"),
@@ -110,7 +115,7 @@ BUGS = {
         (CACHE, " && !self.plan().is_on_its_way(sample)", ""),
     ],
     "leave a missed sample until the stream ends": [
-        ("master/src/lib.rs", "self.tell_of_crossed_segments(out);", ""),
+        ("master/src/director/mod.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
     "release without reading back": [(CACHE, "self.checks.distrust(now, older_than);", "")],
     "ignore the term": [
@@ -119,72 +124,91 @@ BUGS = {
     ],
     "ignore the term, in nodes only": [NODES_IGNORE_THE_TERM],
     "a restarted worker forgets its term": [
-        ("worker/src/event_loop.rs", "record.as_ref().map_or(0, |record| record.term)", "0"),
+        (
+            "worker/src/event_loop.rs",
+            "config.job, masters, term)",
+            "config.job, masters, Default::default())",
+        ),
     ],
-    "a woken master takes a higher term with no quorum": [
-        (ELECTION, "!= Phase::Waiting || !self.hears_quorum(now)", "!= Phase::Waiting"),
+    "a ballot with no quorum in sight": [
+        (
+            "master/src/council/outlook.rs",
+            "self.attendance.quorum(self.grounds(is_late, None)).is_some()",
+            "true",
+        ),
+        (
+            "master/src/council/outlook.rs",
+            "self.grounds(is_late, word))?.1",
+            "self.grounds(is_late, word)).map_or(Quorum::Warm, |it| it.1)",
+        ),
     ],
-    "two masters, each content with the workers that it hears": [
-        ("master/src/quorum.rs", ".count() * 2 >", ".count() * 1000 >"),
+    "a ballot that is content with a third of the folders": [
+        (QUORUM, "2 * self.folders > self.voters", "3 * self.folders > self.voters"),
+    ],
+    "a ballot that takes a restarted worker for the listed process": [
+        (QUORUM, "isize::from(seat == listed)", "isize::from(has_folder)"),
+    ],
+    "a ballot that takes a wiped folder for the listed one": [
+        (QUORUM, "seat.folder == listed.folder", "true")
+    ],
+    "a cold ballot without the other masters": [
+        (QUORUM, "grounds.has_every_ledger\n            && self.names", "self.names"),
+    ],
+    "a cold ballot that trusts a blank ledger": [
+        (QUORUM, "(has_half_the_folders || !grounds.has_blank_ledger)", "(has_half_the_folders || true)"),
+    ],
+    "a ballot that counts only the latest voters": [
+        ("agreement/src/record.rs", ".chain(&self.earlier_voters)", ".chain(&self.earlier_voters[..0])"),
+    ],
+    "a ballot that commits before all have saved": [(BALLOT, "if *unsaved == 0 {", "if *unsaved <= 1 {")],
+    "a ballot by an operator's word that begins no generation": [
+        ("agreement/src/number.rs", "begins_generation.into()", "0"),
+        (BALLOT, "if quorum == Quorum::ByWord &&", "if false &&"),
+    ],
+    "a ballot that a worker answers before it has saved": [
+        ("worker/src/job_record.rs", "Some((vote, Awaits::NextSave))", "Some((vote, Awaits::Nothing))"),
+    ],
+    "a ballot that a ledger answers before it has saved": [
+        (
+            "master/src/council/ledger.rs",
+            "outcome.map(|()| answers)",
+            "outcome.map(|()| answers.into_iter().chain(mem::take(&mut self.answers_due)).collect())",
+        ),
+    ],
+    "a ballot that drops what an earlier master proposed": [
+        (
+            "master/src/council/records.rs",
+            "let current = self.current().map(",
+            "let current = self.recent.iter().map(|it| &it.0).rfind(|it| it.is_committed).or(self.current()).map(",
+        ),
+    ],
+    "a ballot that releases what was taken back": [
+        ("master/src/motions.rs", "&& !self.director.all_still_ask()", "&& false"),
     ],
     "count silence while no majority is heard": [
-        (
-            "master/src/eviction.rs",
-            "let has_majority = self.hears_majority(now);",
-            "let has_majority = true;",
-        ),
-    ],
-    "count a restarted worker before it has caught up": [
-        ("master/src/quorum.rs", "slot.votes.is_caught_up() || self ==", "true || self =="),
-    ],
-    "release before a quorum has voted": [
-        (
-            ELECTION,
-            "is_quorum(|slot| slot.votes.answered == number)",
-            "is_quorum(|slot| slot.votes.answered == number || self.election.is_won())",
-        ),
-    ],
-    "forget what an earlier master proposed": [
-        (ELECTION, "accepted.filter(is_news)", "accepted.filter(is_news).filter(|_| false)"),
+        ("master/src/director/eviction.rs", "has_quorum) && has_quorum {", "has_quorum) || true {"),
     ],
     "hand a release over before it is saved": [
         ("worker/src/trainers/answers.rs", "if state.awaits_save ||", "if false ||"),
     ],
-    "report a roster before it is saved": [
-        (
-            "worker/src/event_loop/report.rs",
-            "self.record.saved_roster()",
-            "state.map_or(0, |state| state.job.roster.digest())",
-        ),
+    "confirm a change before its ballot has passed": [
+        ("master/src/requests.rs", "_ => request.is_committed,", "_ => request.was_proposed,"),
     ],
-    "confirm a change that no quorum has saved": [
-        ("master/src/roster.rs", "it.saved_roster == digest", "it.saved_roster == digest || true"),
+    "found a named job with no init": [
+        ("master/src/motions.rs", "Some(_) => self.director.logbook().has_init,", "Some(_) => true,"),
     ],
-    "go on while another master is silent": [
-        ("master/src/callers.rs", "self.is_cleared || !self.knows_other_masters", "true"),
-    ],
-    "count the votes of a majority that was replaced": [
-        (ELECTION, "is_some_and(|it| it.1 >= round.0)", "is_some_and(|_| false)"),
-    ],
-    "believe a forged release": [
-        ("master/src/seals.rs", "self.key.is_none() || seal.is_some_and", "true || seal.is_some_and"),
-    ],
-    "believe a forged vote": [
-        (
-            "master/src/seals.rs",
-            "self.key.is_none() || self.seal_proposal",
-            "true || self.seal_proposal",
-        ),
+    "believe a forged record": [
+        ("master/src/council/seals.rs", "self.key.is_none() || self.seal_of", "true || self.seal_of"),
     ],
     "trust a wiped worker's old map": [
         (
-            "master/src/reports.rs",
+            "master/src/director/reports.rs",
             "(slot.link, slot.report, slot.needs, slot.told,",
             "(slot.link, slot.told,",
         ),
     ],
     "release before all have asked": [
-        ("master/src/barrier.rs", "self.asks_for_the_goal(slot) && ", ""),
+        (BARRIER, "self.asks_for_the_goal(slot) && ", ""),
     ],
     "take the rest of an epoch for the whole": [
         (
@@ -195,7 +219,7 @@ BUGS = {
     ],
     "release the rest of an epoch to those that ask for another checkpoint": [
         (
-            "master/src/reports.rs",
+            "master/src/director/reports.rs",
             "Some(asked.id()) == coming.map(|coming| coming.id())",
             "Some(asked.id().1.is_some().then_some(asked.epoch).ok_or(asked.epoch)) == "
             "coming.map(|it| it.id().1.is_some().then_some(it.epoch).ok_or(it.epoch))",
@@ -205,7 +229,7 @@ BUGS = {
         ("plan/src/rest/mod.rs", "division = division.among(&stage_members);", "drop(stage_members);"),
     ],
     "release before all hold their slices": [
-        ("master/src/barrier.rs", "is_early = !self.members()", "is_early = false && !self.members()"),
+        (BARRIER, "is_early = !self.members()", "is_early = false && !self.members()"),
     ],
     "release before all local ranks have asked": [
         (
@@ -214,24 +238,26 @@ BUGS = {
             "true",
         ),
     ],
-    "release without saving the record": [
-        ("master/src/barrier.rs", "self.save(out);", ""),
-    ],
     "launch before all have come": [
-        (LAUNCH, "if !members.names().iter().all(|name|", "if !members.names().iter().any(|name|"),
+        ("master/src/motions.rs", "given.names().iter().all(|name|", "given.names().iter().any(|name|"),
+        (
+            "master/src/motions.rs",
+            "BTreeSet::from_iter(names.cloned())",
+            "BTreeSet::from_iter(names.take(1).cloned())",
+        ),
     ],
     "admit a worker of an earlier launch": [
         (LAUNCH, "theirs < recorded.max(own.unwrap_or(0))", "theirs == 0")
     ],
-    "take an earlier launch's later release": [
+    "launch again when the master restarts": [
         (
-            "master/src/restore.rs",
-            "if theirs.progress() > ours.progress()",
-            "if theirs.serial() > ours.serial()",
+            "master/src/council/mod.rs",
+            "self.config.launch > self.latest().map(",
+            "self.config.launch > self.latest().filter(|it| it.number.master == self.config.id).map(",
         ),
     ],
     "keep a release from before a launch": [
-        ("worker/src/epoch.rs", " || roster.launch != self.job.roster.launch {", " {"),
+        ("worker/src/epoch.rs", "if payload.roster.launch != self.job.roster.launch {", "if false {"),
     ],
     "overrun the disk budget": [
         (
@@ -298,7 +324,7 @@ FOR_THE_SIMULATION_ONLY = {
     "leave a missed sample until the stream ends",
     "launch before all have come",
     "admit a worker of an earlier launch",
-    "take an earlier launch's later release",
+    "launch again when the master restarts",
     "keep a release from before a launch",
     "believe a multicast header that was not announced",
     "multicast at twice the rate",
@@ -316,19 +342,11 @@ FOR_THE_SIMULATION_ONLY = {
     "take the last epoch's discards for this one's",
     "discard the sample after the one that was read",
     "forget the key of a sample that was discarded",
-    "a woken master takes a higher term with no quorum",
-    "two masters, each content with the workers that it hears",
     "count silence while no majority is heard",
-    "count a restarted worker before it has caught up",
-    "release before a quorum has voted",
-    "forget what an earlier master proposed",
     "hand a release over before it is saved",
-    "report a roster before it is saved",
-    "confirm a change that no quorum has saved",
-    "go on while another master is silent",
-    "count the votes of a majority that was replaced",
-    "believe a forged release",
-    "believe a forged vote",
+    "found a named job with no init",
+    "believe a forged record",
+    *(name for name in BUGS if "ballot" in name),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -341,9 +359,9 @@ ONLY_IN = {
     "multicast": "multicast",
     "slow": "slow owners",
     "no cap": "capped peers",
-    "master is silent": "unheard releases",
+    "a (cold )?ballot|silence|init": "ledgers",
+    "ballot": "operators",
     "a forged": "forgeries",
-    "was replaced": "replacements",
     "peer|receipt|owed": "peers",
 }
 
