@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, parser::ValueSource};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
 use reshuffle_master::{Expected, Saved};
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing};
+use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing, pinning};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -82,11 +82,17 @@ impl GivenCorpus {
 
     /// The manifest for a new job.
     pub fn index(&self) -> Result<Manifest, CorpusError> {
-        let at_hand = Manifest::open(&self.manifest_path).ok();
-        if let Some(manifest) = at_hand.as_ref().filter(|_| self.trusts_the_manifest) {
+        let (at_hand, is_pinned) = (Manifest::open(&self.manifest_path).ok(), self.is_pinned());
+        let holds = |it: &&Manifest| {
+            self.trusts_the_manifest
+                || is_pinned
+                    && it.selection() == self.corpus.selection
+                    && pinning::hold_to(&self.corpus, it, Strays::Ignore, true).is_ok()
+        };
+        if let Some(manifest) = at_hand.as_ref().filter(holds) {
             return Ok(manifest.clone());
         }
-        let options = IndexOptions { has_begun: self.is_pinned(), ..self.corpus.index_options() };
+        let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
         let made = indexing::index(&self.corpus.location, &self.manifest_path, &options)?;
         if self.is_manifest_named && at_hand.is_none() {
             indexing::note_as_found(&self.manifest_path, &made);
