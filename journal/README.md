@@ -75,6 +75,9 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
 - [Settings that select samples](settings-that-select-samples.md): why `--exclude` belongs to the job
+- [A job pinned to its manifest](a-job-pinned-to-its-manifest.md): new files, other flags, and the end of `--corpus-rules`
+- [Waiting out a store's throttling](waiting-out-throttling.md): where `Retry-After` is obeyed
+- [Credentials that are renewed](credentials-that-are-renewed.md): which libraries, and what they cost
 - [Class labels](class-labels.md): ImageFolder's classes
 - [A validation split](a-validation-split.md): samples that no stream offers
 

@@ -73,6 +73,7 @@ def test_a_manifest_at_a_url_holds_a_job_on_machines_that_are_all_new(site, corp
     shutil.rmtree(tmp_path / "cache")
     # A new job would be refused for each of these.
     write_files(tmp_path / "corpus", "half.parquet val/0.bin")
+    (tmp_path / "corpus/link").symlink_to("nowhere")
     same_job, log = trained(site.launch("cd", *flags), corpus)
     assert same_job == job
     assert "2 files are new" in log

@@ -644,12 +644,13 @@ def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus
     assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
 
 
-@pytest.mark.parametrize(("host", "flags"), [("b", ()), ("a", ("--seed", 1)), ("a", ("--new-job",))])
-def test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest(site, corpus, tmp_path, host, flags):
+def test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
     (tmp_path / "corpus/new").write_bytes(b"new")
-    assert_refused_by_all([site.start(host, "--manifest", "manifest", *flags, command=["true"])], "was added")
+    assert_refused_by_all(
+        [site.start("a", "--manifest", "manifest", "--new-job", command=["true"])], "was added"
+    )
     train([site.start("a", "--manifest", "manifest")], 0, corpus)
 
 

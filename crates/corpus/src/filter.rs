@@ -15,6 +15,7 @@ use crate::{CorpusError, file_kind::Record, key::printable};
 pub struct Filter {
     patterns: Vec<Pattern>,
     is_a_search: bool,
+    is_lenient: bool,
 }
 
 struct Pattern {
@@ -33,13 +34,26 @@ impl Filter {
             })?;
             Ok(Pattern { pattern: pattern.clone(), globs, has_matched: false.into() })
         });
-        compiled.collect::<Result<_, _>>().map(|patterns| Self { patterns, is_a_search: false })
+        compiled.collect::<Result<_, _>>().map(|patterns| Self {
+            patterns,
+            is_a_search: false,
+            is_lenient: false,
+        })
     }
 
     /// For a listing that only asks whether the globs match anything. It passes over what cannot be read, and hides
     /// nothing until all have matched.
     pub fn into_search(self) -> Self {
-        Self { is_a_search: true, ..self }
+        Self { is_a_search: true, ..self.lenient() }
+    }
+
+    /// For a listing that passes over what cannot be read.
+    pub fn lenient(self) -> Self {
+        Self { is_lenient: true, ..self }
+    }
+
+    pub fn is_lenient(&self) -> bool {
+        self.is_lenient
     }
 
     pub fn is_a_search(&self) -> bool {

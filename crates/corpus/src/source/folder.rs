@@ -120,9 +120,7 @@ impl Folder {
                     // What is excluded is looked into only for a record, and may be unreadable.
                     let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
                     match self.walk(path, &above, filter, found) {
-                        Err(error) if (is_excluded || filter.is_a_search()) && !error.is_transient() => {
-                            Ok(())
-                        }
+                        Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
                         walked => walked,
                     }
                 })?;

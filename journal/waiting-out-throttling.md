@@ -1,0 +1,34 @@
+# Waiting out a store's throttling
+
+## The problem
+
+object_store retries ten times, with pauses of at most 2 s, and never reads `Retry-After`. So 30 s of 429 during indexing ended a launch within 15 s.
+And a sender, which has 512 requests in flight and tries for ever, sent hundreds a second to a store that had asked for five minutes of silence.
+
+## Options
+
+| option | why not |
+|---|---|
+| More retries and longer pauses in object_store | Each request backs off alone, and the header is still ignored |
+| Sleep and resend inside the HTTP client | The request is already signed, and a signature lasts 15 minutes. A sender would also block, and `status` could not name the cause |
+| **A gate in the HTTP client, and the waiting above the signing** | chosen |
+
+Only the last was built.
+
+## How it works
+
+`Throttled` wraps every client, also those that fetch Amazon's and Azure's tokens, and keeps one state for each host in the process.
+During a pause it answers requests itself with the store's last refusal. object_store uses up its retries on those, and `Retrier` then asks again, for indexing, or reports, for a sender.
+When the pause ends one request goes first, so that 512 do not meet the next refusal.
+With no header, a pause begins only after a second in which nothing was served, since S3 throttles one prefix while it serves others.
+
+Other server errors are waited out only once the store has answered. Before that, a mistyped address looks the same.
+
+| | before | after |
+|---|---|---|
+| a sender's requests from 5 to 15 s into `Retry-After: 300` | hundreds a second | 0 |
+| `run`, with 30 s of 429 during indexing | exits with 2 | exits with 0, 31 s after the first 429 |
+
+## Still open
+
+Google's library has its own HTTP client, so its requests for tokens pass no gate. It repeats a failed one every 10 s.
