@@ -471,7 +471,6 @@ def test_a_long_history_costs_etcd_little_and_is_put_back_after_a_wipe(up, etcd)
 
     # The commit before, this release's proposal and its commit.
     saves = [bytes_written(revision + 1) for revision in range(before, etcd.revision())]
-    print(saves)
     assert len(saves) <= 4
     assert max(saves) < 1000
 

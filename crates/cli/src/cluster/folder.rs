@@ -113,14 +113,8 @@ impl RunFolder {
     /// What the nodes' folders hold, the masters' first. A record that cannot be read is for its node to report.
     pub fn records(&self) -> impl Iterator<Item = Decisions> {
         let of_worker = |dir: DirEntry| {
-            Some(
-                WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?)
-                    .ok()??
-                    .holder
-                    .record()?
-                    .payload
-                    .clone(),
-            )
+            let stored = WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??;
+            Some(stored.holder.record()?.payload.clone())
         };
         let workers = fs::read_dir(self.path.join("workers")).into_iter().flatten().flatten();
         self.masters_records().chain(workers.filter_map(of_worker))
@@ -146,8 +140,11 @@ impl RunFolder {
         };
         let run = self.path.display();
         let checked = match Manifest::open(&own) {
-            Ok(kept) => pinning::resume(spec, &kept, is_named).map(|()| kept),
-            Err(_) => indexing::index(corpus, &own, &options),
+            // A start that was refused may have left one that is not the job's.
+            Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
+                pinning::resume(spec, &kept, is_named).map(|()| kept)
+            }
+            _ => indexing::index(corpus, &own, &options),
         };
         checked.map_err(|error| match error {
             CorpusError::OtherSelection { made_with, wanted, .. } => anyhow!(

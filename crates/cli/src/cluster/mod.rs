@@ -178,10 +178,10 @@ impl Cluster {
         launch_master(self, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
         let spec = job.spec(&self.manifest);
-        let accepted = self.await_status(|status| status.spec.is_some()).and_then(|status| {
+        let accepted = self.await_status(|_| true).and_then(|status| {
             let run = self.folder.path.display();
             ensure!(
-                status.spec == Some(spec),
+                status.spec.is_none_or(|it| it == spec),
                 "etcd has another job for {run}; put its corpus back, or give a new --dir"
             );
             Ok(())
