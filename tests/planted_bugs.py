@@ -179,7 +179,8 @@ BUGS = {
         (
             "master/src/council/records.rs",
             "let current = self.current().map(",
-            "let current = self.recent.iter().map(|it| &it.0).rfind(|it| it.is_committed).or(self.current()).map(",
+            "let current = self.recent.iter().map(|it| &it.0).rfind(|it| it.is_committed)"
+            ".or(self.current()).map(",
         ),
     ],
     "a ballot that releases what was taken back": [
@@ -189,7 +190,7 @@ BUGS = {
         ("master/src/director/eviction.rs", "has_quorum) && has_quorum {", "has_quorum) || true {"),
     ],
     "hand a release over before it is saved": [
-        ("worker/src/trainers/answers.rs", "if state.awaits_save ||", "if false ||"),
+        ("worker/src/trainers/answers.rs", "if state.awaits_save =>", "if false =>"),
     ],
     "confirm a change before its ballot has passed": [
         ("master/src/requests.rs", "_ => request.is_committed,", "_ => request.was_proposed,"),
@@ -247,7 +248,7 @@ BUGS = {
         ),
     ],
     "admit a worker of an earlier launch": [
-        (LAUNCH, "theirs < recorded.max(own.unwrap_or(0))", "theirs == 0")
+        (LAUNCH, "theirs < recorded.max(own.unwrap_or_default())", "theirs.0 == 0")
     ],
     "launch again when the master restarts": [
         (

@@ -153,7 +153,15 @@ impl Master {
                 some_of(missing.iter()),
                 removal_command(missing.iter(), " --force")
             ),
-            None if missing.is_empty() => "an election is under way".into(),
+            None if missing.is_empty() => {
+                match self.director.roster().removed.last().filter(|_| self.council.awaits_a_word(&rest)) {
+                    Some(name) => format!(
+                        "a removal was cut short; finish it by {}",
+                        removal_command([name].into_iter(), "")
+                    ),
+                    None => "an election is under way".into(),
+                }
+            }
             None => format!(
                 "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",
                 some_of(missing.iter()),

@@ -154,3 +154,16 @@ fn a_power_cut_before_any_worker_has_saved_a_removal_takes_no_force() {
     job.workers.iter_mut().for_each(|worker| worker.is_paused = false);
     assert!(job.leads(0));
 }
+
+/// The operator's word has died with the master, and the record still needs a quorum of those that it removes.
+#[test]
+fn a_removal_that_was_cut_short_is_named_and_can_be_repeated() {
+    let mut job = Job::running(3, 1);
+    job.route(&[1, 2], None);
+    job.workers[0].has_hung_disk = true;
+    assert!(!job.confirms(0, change(&[], &["w1", "w2"], false)));
+    job.workers[0].has_hung_disk = false;
+    job.restart_master(0);
+    assert!(!job.leads(0) && job.advice(0).contains("`reshuffle members RUN remove w2`"));
+    assert!(job.confirms(0, change(&[], &["w2"], false)) && job.releases(1));
+}

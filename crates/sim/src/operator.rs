@@ -24,7 +24,10 @@ impl World {
     pub fn act_as_operator(&mut self) -> Verdict {
         self.after(LOOKS_EVERY, Event::OperatorLooks);
         self.give_init();
-        self.vouch_for_a_record();
+        if self.injection.is_over && self.now >= self.injection.repaired_at {
+            self.vouch_for_a_record();
+            self.repeat_a_removal();
+        }
         (0..self.folders.len()).try_for_each(|worker| self.look_after(worker))
     }
 
@@ -76,9 +79,6 @@ impl World {
     /// A master may have to ask whether to go on if workers have lost their folders while a ledger is blank, or bring
     /// records from before there were seals on them.
     fn vouch_for_a_record(&mut self) {
-        if !self.injection.is_over || self.now < self.injection.repaired_at {
-            return;
-        }
         let rightly_asks = |status: &Status| {
             let advice = status.next.as_ref().and_then(|next| next.blocked.as_ref());
             let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
@@ -94,6 +94,18 @@ impl World {
                 master,
                 ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true },
             );
+        }
+    }
+
+    /// A removal that was never confirmed may have to be asked for again.
+    fn repeat_a_removal(&mut self) {
+        let asked = self.statuses().find_map(|(master, status)| {
+            let advice = status.next?.blocked?;
+            let (_, name) = advice.split_once("finish it by `reshuffle members RUN remove ")?;
+            Some((master, vec![name.trim_end_matches('`').to_owned()]))
+        });
+        if let Some((master, remove)) = asked {
+            self.request(master, ToMaster::ChangeMembers { add: Vec::new(), remove, force: false });
         }
     }
 

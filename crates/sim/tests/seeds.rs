@@ -288,7 +288,6 @@ fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_master_may_ignore_a_forged_release_of_an_earlier_generation() {
     faults_of_passing(7_095_002_272..7_095_002_273);
 }

@@ -73,6 +73,12 @@ impl Council {
             .then_some(quorum)
     }
 
+    /// Whether these members could go on only at an operator's word that no other voter counts.
+    pub fn awaits_a_word(&self, members: &Membership) -> bool {
+        let word = Word::Keep { names: members.names().iter().cloned().collect(), is_forced: false };
+        self.quorum_for(members, false, Some(&word)) == Some(Quorum::ByWord)
+    }
+
     /// Whether a later launch has begun, or a holder that matters may know of a later record.
     fn is_in_doubt(&self) -> bool {
         let matters = |remote: &Remote| remote.takes_part() || self.latest().is_none();

@@ -47,7 +47,7 @@ impl Change {
 #[derive(Default)]
 struct Setting {
     changes: Vec<Change>,
-    overdue: BTreeSet<String>,
+    awaited: BTreeSet<String>,
 }
 
 /// What one master process has heard and proposed.
@@ -196,7 +196,7 @@ impl BallotWatch {
     ) -> Result<(Option<BallotNumber>, Basis), String> {
         self.votes.proposes(self.master, proposal)?;
         self.setting =
-            Setting { changes: self.changes.values().cloned().collect(), overdue: self.silence.overdue() };
+            Setting { changes: self.changes.values().cloned().collect(), awaited: self.silence.awaited() };
         let try_base = |base: Option<&JobRecord>| {
             self.check_members(base, proposal)?;
             let basis = self.basis(base, proposal, self.votes.turnout(proposal, |_| true), records)?;
@@ -264,7 +264,7 @@ impl BallotWatch {
         let lists = records.line(base.number).take(open + 1).map(|it| &it.record.voters);
         let shown =
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
-        let awaited = shown.names().iter().filter(|name| !self.setting.overdue.contains(*name));
+        let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
         turnout.awaited = self.has_etcd.then(|| awaited.cloned().collect());
         let mut needed = Basis::Quorum;
         for list in lists.chain([&proposal.voters]) {

@@ -3,7 +3,7 @@
 use reshuffle_master::Saved;
 use reshuffle_wire::{
     ballot::ToHolder,
-    control::{BallotNumber, FromMaster, JobState, MasterId, Order, Release, ToMaster},
+    control::{BallotNumber, FromMaster, JobState, MasterId, Order, Release, Term, ToMaster},
     record::{HolderSummary, JobHolder, JobRecord},
 };
 
@@ -54,7 +54,8 @@ impl Judge {
             Some(record) if self.records.get(record.number).is_none() => self.proposes(master, record)?,
             _ => {}
         }
-        if let Some(record) = holder.record() {
+        // Copies of a converted record may differ in whether its release was still filling.
+        if let Some(record) = holder.record().filter(|record| record.number.term > Term(0)) {
             let proposed = &self.records.get(record.number).expect("it is known by now").record;
             ensure!(
                 (&record.payload, &record.voters) == (&proposed.payload, &proposed.voters),

@@ -42,6 +42,8 @@ struct Heard {
     before_hello: (Option<Duration>, Duration),
     /// The longest silence since the master last began a save.
     longest_silence: Duration,
+    /// Whether it has counted as heard at any time since then.
+    was_heard: bool,
     disk_bytes: Option<u64>,
 }
 
@@ -68,7 +70,10 @@ impl SilenceWatch {
     }
 
     pub fn save_has_begun(&mut self) {
-        self.workers.values_mut().for_each(|heard| heard.longest_silence = heard.silence);
+        for heard in self.workers.values_mut() {
+            heard.longest_silence = heard.silence;
+            heard.was_heard = heard.ago.is_some_and(|ago| ago < HEARD_FOR + TOLERANCE);
+        }
     }
 
     fn has_heard_majority(&self, record: &JobRecord, within: Duration) -> bool {
@@ -91,7 +96,7 @@ impl SilenceWatch {
             heard.before_hello = (heard.ago, heard.silence);
         }
         if let Some(heard) = self.on(at) {
-            (heard.ago, heard.silence) = (Some(Duration::ZERO), Duration::ZERO);
+            (heard.ago, heard.silence, heard.was_heard) = (Some(Duration::ZERO), Duration::ZERO, true);
         }
     }
 
@@ -110,7 +115,13 @@ impl SilenceWatch {
         self.greeted.remove(&at);
     }
 
-    pub fn overdue(&self) -> BTreeSet<String> {
+    /// Those that are silent, and have not been so for long enough to go on without them.
+    pub fn awaited(&self) -> BTreeSet<String> {
+        let silent = self.workers.iter().filter(|(_, it)| !it.was_heard).map(|(name, _)| name.clone());
+        &silent.collect::<BTreeSet<_>>() - &self.overdue()
+    }
+
+    fn overdue(&self) -> BTreeSet<String> {
         let overdue =
             self.workers.iter().filter(|(_, it)| it.longest_silence + TOLERANCE >= self.evict_after);
         overdue.map(|(name, _)| name.clone()).collect()

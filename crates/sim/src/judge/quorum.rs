@@ -7,7 +7,7 @@
 //! |---|---|
 //! | warm | F > n/2, and P ≥ n/2 |
 //! | cold | every ledger has answered; N = n; and F ≥ n/2 or no ledger is blank |
-//! | late | etcd has answered, and is not blank; F > n/2; the other members have been silent for `--evict-after` |
+//! | late | etcd has answered, and is not blank; F > n/2; each silent member has been so for `--evict-after` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +33,7 @@ pub struct Turnout {
     pub workers: BTreeMap<String, (Seat, bool)>,
     pub has_every_ledger: bool,
     pub has_blank_ledger: bool,
-    /// The members that have not been silent for `--evict-after`. Present only under etcd.
+    /// The members that are silent, but not yet for `--evict-after`. Present only under etcd.
     pub awaited: Option<BTreeSet<String>>,
 }
 
