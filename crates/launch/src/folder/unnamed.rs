@@ -33,7 +33,7 @@ pub struct Choice {
 /// Takes a free folder: one of the job that is asked for, or else one that this rank had, or else the first.
 pub fn any(root: &Path, request: &Request, place: &Place) -> Result<Choice> {
     let folders = Folders::under(root);
-    folders.claim_first(folders.by_merit(request, place).chain(0..))
+    folders.claim_first(folders.by_merit(request, place).chain(0..), |_| true)
 }
 
 /// Takes a free folder of the job that is asked for, if there is one.
@@ -44,7 +44,8 @@ pub fn of_the_same_job(root: &Path, request: &Request, place: &Place) -> Result<
         .known
         .retain(|(_, last)| last.origin.as_ref().is_some_and(|it| request.shuffles_as(last.job, it)));
     let rest = BTreeSet::from_iter(folders.known.iter().map(|(number, _)| *number));
-    folders.claim_first(folders.by_merit(request, place).chain(rest))
+    let may_be_meant = |last: &LastLaunch| request.is_for(last.job, last.origin.as_ref());
+    folders.claim_first(folders.by_merit(request, place).chain(rest), may_be_meant)
 }
 
 pub fn number_of(name: &str) -> Option<u32> {
@@ -97,7 +98,12 @@ impl<'a> Folders<'a> {
         BTreeSet::from_iter(self.known.iter().filter_map(with_merit)).into_iter().map(|(_, number)| number)
     }
 
-    fn claim_first(&self, numbers: impl Iterator<Item = u32>) -> Result<Choice> {
+    /// Warns if the machine starts empty because a folder that `may_be_meant` is in use.
+    fn claim_first(
+        &self,
+        numbers: impl Iterator<Item = u32>,
+        may_be_meant: impl Fn(&LastLaunch) -> bool,
+    ) -> Result<Choice> {
         let (mut choice, mut held) = (Choice::default(), None);
         for path in numbers.map(|number| self.path(number)).filter(|path| !belongs_to_another_user(path)) {
             choice.claim = Claim::try_new(&path)?;
@@ -105,8 +111,8 @@ impl<'a> Folders<'a> {
                 break;
             }
             if let Some(last) = read_last_launch(&path) {
+                held = may_be_meant(&last).then_some(path).or(held);
                 choice.beside.push(last);
-                held = Some(path);
             }
         }
         match (choice.claim.as_ref().filter(|claim| claim.contents.last.is_some()), held) {
