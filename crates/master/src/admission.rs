@@ -47,7 +47,7 @@ impl Master {
             }
             ToMaster::AskStatus => self.director.order(link, Order::Status(Box::new(self.status(now))), out),
             ToMaster::AskStanding => {
-                self.director.answer_and_close(now, link, Order::Standing(self.standing(now)), out)
+                self.director.answer_and_close(now, link, Order::Standing(self.standing.clone()), out)
             }
             ToMaster::AskLedger { job, record } => {
                 self.council.report_on_ledger(link, job, record.as_deref(), out)

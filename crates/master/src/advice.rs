@@ -19,7 +19,7 @@ impl Master {
         self.may_decide() && self.council.has_quorum(self.director.are_the_absent_overdue(now))
     }
 
-    pub(crate) fn standing(&self, now: Time) -> Standing {
+    pub(crate) fn work_out_standing(&self, now: Time) -> Standing {
         let (record, is_stalled) = (self.council.current(), self.council.is_stalled(now));
         let is_launch_pending = self.council.is_launch_pending();
         Standing {

@@ -30,6 +30,7 @@ use bytes::Bytes;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
 use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 use reshuffle_wire::{
+    ballot::Standing,
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
     record::JobRecord,
@@ -70,6 +71,8 @@ pub struct Master {
     /// Some worker has it first in its `--master`.
     is_listed_first: bool,
     was_leading: bool,
+    /// As of the last decision. Every node of another master may ask for it.
+    standing: Standing,
     /// A save has failed, so it is silent for good.
     is_deposed: bool,
     has_news: bool,
@@ -100,6 +103,7 @@ impl Master {
             proposed: None,
             is_listed_first: false,
             was_leading: false,
+            standing: Standing::default(),
             is_deposed: false,
             has_news: true,
             decided_at: now,
@@ -108,6 +112,7 @@ impl Master {
             heard_most_members_at: now,
         };
         master.exchange_news(now, &mut Outbox::default());
+        master.standing = master.work_out_standing(now);
         Ok(master)
     }
 
@@ -221,7 +226,8 @@ impl Master {
         }
 
         let is_heartbeat_due = now >= self.heartbeat_at;
-        self.director.announce_standing(self.standing(now), out);
+        self.standing = self.work_out_standing(now);
+        self.director.announce_standing(self.standing.clone(), out);
         self.director.direct_the_job(now, &mut self.council, is_heartbeat_due, out);
         self.has_news |= self.director.take_need_for_another_turn();
         self.advance_ballot(now, out);

@@ -333,6 +333,25 @@ mod tests {
     }
 
     #[test]
+    fn a_node_leaves_a_master_with_no_quorum_only_for_one_of_its_own_job() {
+        let leaves = [Some("new"), Some("earlier"), None].map(|name| {
+            let (identity, mut out) = (Identity { name: "r0".into(), incarnation: 1 }, Outbox::default());
+            let mut link =
+                MasterLink::new(identity, "new".parse().ok(), vec!["m0".into(), "m1".into()], Term(0));
+            let name = name.map(|name| name.parse().unwrap());
+            let other =
+                Standing { name, has_quorum: true, master: "2".parse().unwrap(), ..Standing::default() };
+            for (number, standing) in [(1, Standing::default()), (2, other)] {
+                link.poll(ms(500 * number), &mut out, || RoleInfo::Relay { address: String::new() });
+                let answer = message::encode(&FromMaster { term: Term(0), order: Order::Standing(standing) });
+                link.receive(ms(500 * number), LinkId(number), &answer[message::LENGTH_BYTES..], &mut out);
+            }
+            out.actions.contains(&Action::Close(LinkId(1)))
+        });
+        assert_eq!(leaves, [true, false, false]);
+    }
+
+    #[test]
     fn the_workers_of_a_large_job_spread_their_calls_over_a_second() {
         let due = [0, 512, 1023].map(|incarnation| {
             let mut link = MasterLink::new(
