@@ -575,7 +575,7 @@ def test_a_node_with_no_manifest_outlasts_an_outage_of_the_store(up, folder, tmp
         if name == "m0" and not wiped:
             assert exits_or_leads(cluster) == "leads"
         else:
-            wait_until(lambda: f"waiting for {server.url}" in cluster.log.read_text(), f"{name} says so")
+            wait_until(lambda: "503 Service Unavailable" in cluster.log.read_text(), f"{name} says so")
         server.tamper = honest
         assert_goes_on(cluster, name, corpus)
 

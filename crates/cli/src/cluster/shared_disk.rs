@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn budgets_must_fit_with_their_bookkeeping() {
-        assert!(shortage(4, (2 << 20) + 1, 128.0, 17 << 20).is_some());
-        assert_eq!(shortage(4, 2 << 20, 128.0, 17 << 20), None);
+        assert!(shortage(4, (2 << 20) + 1, 128.0, (17 << 20) + 4 * 400).is_some());
+        assert_eq!(shortage(4, 2 << 20, 128.0, (17 << 20) + 4 * 400), None);
     }
 }

@@ -99,7 +99,11 @@ impl Candidate {
     fn try_to_win(&mut self, check: Check) -> Result<Option<Leadership>, Failure> {
         let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
         if leader.is_none() || self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
-            self.check_and_copy(check)?;
+            let saved = self.look(check)?;
+            // A takeover must not wait for this master's disk.
+            if leader.is_some() {
+                self.keep_a_copy(saved);
+            }
         }
         if leader.as_ref().is_some_and(|leader| leader.launch >= self.launch) {
             return Ok(None);
@@ -120,18 +124,21 @@ impl Candidate {
         found.holder.record().is_none().then(|| self.copy.saved()?.holder.record().cloned())?
     }
 
-    fn check_and_copy(&mut self, check: Check) -> Result<(), Failure> {
-        let (_, mut saved) = self.read()?;
+    fn look(&mut self, check: Check) -> Result<Saved, Failure> {
+        let (_, saved) = self.read()?;
         check(&saved).map_err(Failure::Fatal)?;
+        self.blank_since = self.lost_record(&saved).map(|_| self.blank_since.unwrap_or_else(Instant::now));
+        Ok(saved)
+    }
+
+    fn keep_a_copy(&mut self, mut saved: Saved) {
         saved.logbook.corpus = self.corpus.clone().unwrap_or(saved.logbook.corpus);
         let own = self.copy.saved().unwrap_or_default();
-        self.blank_since = self.lost_record(&saved).map(|_| self.blank_since.unwrap_or_else(Instant::now));
         self.copied_at = number_of(&saved).map(|_| Instant::now());
         self.led_last &= number_of(&saved) <= number_of(&own);
         if own != saved {
             self.copy.replace(saved);
         }
-        Ok(())
     }
 
     /// The keys of this master's run, and what they hold. An etcd that is behind the folder's copy has been wiped or
