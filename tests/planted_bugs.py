@@ -138,8 +138,8 @@ BUGS = {
         ),
         (
             "master/src/council/outlook.rs",
-            "self.grounds(is_late, word))?.1",
-            "self.grounds(is_late, word)).map_or(Quorum::Warm, |it| it.1)",
+            "or_else(with_the_stalled)?.1",
+            "or_else(with_the_stalled).map_or(Quorum::Warm, |it| it.1)",
         ),
     ],
     "a ballot that is content with a third of the folders": [
@@ -240,7 +240,6 @@ BUGS = {
         ),
     ],
     "launch before all have come": [
-        ("master/src/motions.rs", "given.names().iter().all(|name|", "given.names().iter().any(|name|"),
         (
             "master/src/motions.rs",
             "BTreeSet::from_iter(names.cloned())",

@@ -1,5 +1,6 @@
-//! A master claims a term only while it hears a majority. It builds on the latest record that it is told of, and changes
-//! the members only for a reason. It commits only what a quorum has saved, and confirms only what it has committed.
+//! A master claims a term only while it hears a majority, or has no rival and may reach one. It builds on the latest
+//! record that it is told of, and changes the members only for a reason. It commits only what a quorum has saved, and
+//! confirms only what it has committed.
 //!
 //! A proposal first shows when its save begins, which may be a little after it was made. So it is held against all that
 //! the master has known since the save before began.
@@ -173,6 +174,7 @@ impl BallotWatch {
         {
             ensure!(
                 self.silence.hears_majority(latest)
+                    || self.silence.may_reach_majority(latest) && self.votes.has_no_rival(run)
                     || self.launch > Some(latest.payload.roster.launch.id)
                     || self.changes.values().any(|change| change.is_forced || !change.remove.is_empty()),
                 "fencing: {} claims term {term} without a quorum, and so would unseat a master that has one",

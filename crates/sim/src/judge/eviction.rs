@@ -20,6 +20,7 @@ use crate::{
 
 /// A worker is heard for this long after each message. A master that stands still for longer was paused.
 const HEARD_FOR: Duration = Duration::from_secs(1);
+const MAY_BE_STALLED_FOR: Duration = Duration::from_secs(10);
 /// The master and the judge look at the clock at different moments.
 const TOLERANCE: Duration = Duration::from_millis(250);
 
@@ -82,6 +83,10 @@ impl SilenceWatch {
 
     pub fn hears_majority(&self, record: &JobRecord) -> bool {
         self.has_heard_majority(record, HEARD_FOR + TOLERANCE)
+    }
+
+    pub fn may_reach_majority(&self, record: &JobRecord) -> bool {
+        self.has_heard_majority(record, MAY_BE_STALLED_FOR + TOLERANCE)
     }
 
     pub fn heard(&mut self, at: End, message: &ToMaster) {

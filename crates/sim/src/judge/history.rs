@@ -79,7 +79,8 @@ impl History {
                 self.losses.wiped_worker |=
                     last.is_some_and(|last| *last != info.folder_secret && self.vouched.contains_key(last));
                 self.losses.outdated_worker |= self.vouched.get(&info.folder_secret).is_some_and(|it| {
-                    info.holder.promised < it.0
+                    last != Some(&info.folder_secret)
+                        || info.holder.promised < it.0
                         || info.holder.record.as_ref().map(|label| label.number) < it.1
                 });
                 self.folders.insert(worker, info.folder_secret);

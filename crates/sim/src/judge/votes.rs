@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_wire::{
-    ballot::{FromHolder, ToHolder},
+    ballot::{FromHolder, LedgerReport, ToHolder},
     control::{BallotNumber, RunId},
     record::{HolderSummary, JobRecord, Seat},
 };
@@ -27,6 +27,8 @@ pub struct Votes {
     other_ledgers: usize,
     /// The runs that those have said they hold.
     runs_held: BTreeSet<(Host, RunId)>,
+    /// As each last said.
+    have_quorums: BTreeMap<Host, bool>,
     /// By the master's end, as each hello said.
     workers: BTreeMap<End, (String, Seat)>,
     ballots: BTreeMap<BallotNumber, Answers>,
@@ -43,8 +45,16 @@ impl Votes {
         self.workers.insert(at, (name, seat));
     }
 
-    pub fn ledger_reported(&mut self, ledger: Host, summary: &HolderSummary) {
-        self.runs_held.extend(summary.record.as_ref().map(|label| (ledger, label.run)));
+    pub fn ledger_reported(&mut self, ledger: Host, report: &LedgerReport) {
+        self.runs_held.extend(report.holder.record.as_ref().map(|label| (ledger, label.run)));
+        self.have_quorums.insert(ledger, report.has_warm_quorum);
+    }
+
+    /// Whether every other master has said that it has no quorum, or is of another run.
+    pub fn has_no_rival(&self, run: RunId) -> bool {
+        let is_foreign = |ledger: &Host| self.runs_held.iter().any(|it| it.0 == *ledger && it.1 != run);
+        self.have_quorums.iter().filter(|&(ledger, has)| !has || is_foreign(ledger)).count()
+            == self.other_ledgers
     }
 
     pub fn is_saving(&self) -> bool {
