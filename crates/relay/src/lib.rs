@@ -127,12 +127,18 @@ impl Relay {
                 self.first_sender_at.get_or_insert(now);
                 self.senders.add(now, link, incarnation);
             }
-            ToRelay::Hello { job, caller: Caller::Worker { name }, .. } if Some(job) == self.job => {
+            ToRelay::Hello { job, caller: Caller::Worker { name, listed_by }, .. }
+                if Some(job) == self.job =>
+            {
+                if self.workers.is_replaced(now, &name, listed_by) {
+                    out.close(link);
+                    return Ok(());
+                }
                 if let Some(old) = self.workers.link_of(&name) {
                     tracing::debug!(worker = name, "replaced a worker's old link");
                     self.hang_up(old, out);
                 }
-                self.workers.add(now, link, name);
+                self.workers.add(now, link, name, listed_by);
                 self.tell_worker(link, &FromRelay::Probed { number: 0 }, out);
             }
             _ => return Err(Malformed("hello")),

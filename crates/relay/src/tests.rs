@@ -1,6 +1,6 @@
 use reshuffle_node::{Action, relay_links::RelayLinks};
 use reshuffle_wire::{
-    control::RelayAddress,
+    control::{BallotNumber, RelayAddress},
     message::LENGTH_BYTES,
     relay::{Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
     repair::RepairRequest,
@@ -89,6 +89,37 @@ fn a_relay_tells_its_counts_to_no_master_that_has_yet_to_welcome_it() {
     assert_eq!(tallies, [ToMaster::Tallies(Default::default())]);
 }
 
+/// Says hello as `w0` on this link, and returns whether the name is then that link's.
+fn takes_the_name(relay: &mut Relay, now: Time, link: u64, ballot: Option<u64>) -> bool {
+    let job = *relay.job.get_or_insert(JobId([1; 16]));
+    let listed_by = ballot.map(|count| BallotNumber { count, ..BallotNumber::default() });
+    let hello = ToRelay::hello_worker(job, "w0".into(), listed_by);
+    relay.receive_hello(now, LinkId(link), hello, &mut Outbox::default()).unwrap();
+    relay.workers.link_of("w0") == Some(LinkId(link))
+}
+
+#[test]
+fn a_replaced_worker_does_not_take_its_name_back_again_and_again() {
+    let (mut relay, mut cuts) = (relay(), 0);
+    assert!(takes_the_name(&mut relay, Time::ZERO, 0, Some(8)));
+    for call in 1..100 {
+        let now = Time::from_millis(200 * call);
+        if takes_the_name(&mut relay, now, 2 * call, Some(7)) {
+            cuts += 1;
+            assert!(takes_the_name(&mut relay, now, 2 * call + 1, Some(8)));
+        }
+    }
+    assert_eq!(cuts, 3, "a successor that takes nothing in may be dead, and gives way once in 5 s");
+}
+
+#[test]
+fn a_worker_that_redials_or_has_just_started_takes_its_name_at_once() {
+    let mut relay = relay();
+    for (link, ballot) in (0..).zip([Some(8), Some(8), None, Some(9)]) {
+        assert!(takes_the_name(&mut relay, Time::ZERO, link, ballot), "{ballot:?}");
+    }
+}
+
 #[test]
 fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
@@ -109,7 +140,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
     relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }));
-    (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}")));
+    (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}"), None));
     relay.senders.add(now, sender, 2);
     let mut message = frames_head((256 << 10) - frames_head(0).len());
     message.resize(256 << 10, 0);
@@ -159,7 +190,8 @@ fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hun
         [(8, true, 5000, true), (8, false, 5000, false), (8, true, 10_000, false), (240, true, 5000, false)]
     {
         let (mut relay, slow, out) = (relay(), LinkId(1), &mut Outbox::default());
-        (1..=workers).for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}")));
+        (1..=workers)
+            .for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}"), None));
         let mut message = frames_head(1 << 20);
         message.resize(message.len() + (1 << 20), 0);
         let (message, to) = (Bytes::from(message), Receivers::These([address_of("w1")][..].into()));
@@ -184,7 +216,7 @@ const BLOCK: BlockId = BlockId { sender: 2, number: 7 };
 fn relay_with_a_sender_and_a_worker() -> Relay {
     let mut relay = relay();
     relay.senders.add(Time::ZERO, SENDER, BLOCK.sender);
-    relay.workers.add(Time::ZERO, WORKER, "w0".into());
+    relay.workers.add(Time::ZERO, WORKER, "w0".into(), None);
     relay
 }
 

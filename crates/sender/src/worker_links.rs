@@ -84,8 +84,10 @@ impl WorkerLinks {
     /// A request for repair is turned away unless there is room for it.
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], has_room_for_repair: bool) -> Heard {
         match (message::decode(body), self.workers.address_of(link)) {
-            (Ok(ToRelay::Hello { job, caller: Caller::Worker { name }, .. }), None)
-                if job == self.job && self.workers.len() < MAX_WORKERS =>
+            (Ok(ToRelay::Hello { job, caller: Caller::Worker { name, listed_by }, .. }), None)
+                if job == self.job
+                    && self.workers.len() < MAX_WORKERS
+                    && !self.workers.is_replaced(now, &name, listed_by) =>
             {
                 let earlier = self.workers.link_of(&name);
                 match earlier {
@@ -93,7 +95,7 @@ impl WorkerLinks {
                     None if now < self.await_workers_until => self.expect_workers(now),
                     None => {}
                 }
-                self.workers.add(now, link, name.clone());
+                self.workers.add(now, link, name.clone(), listed_by);
                 Heard::Hello { name, earlier }
             }
             (Ok(ToRelay::Repair(request)), Some(_)) if !has_room_for_repair => {

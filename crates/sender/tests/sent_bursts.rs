@@ -382,7 +382,7 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
 fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
     let (mut rig, worker) = (Rig::on_a_lossy_link(), LinkId(99));
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
-    let hello = ToRelay::hello_worker(spec.id(), "w0".into());
+    let hello = ToRelay::hello_worker(spec.id(), "w0".into(), None);
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
     rig.obey_all([Order::Welcome { spec: Box::new(spec), link }, Order::RelayAssignment(assignment)]);

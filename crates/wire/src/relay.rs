@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
+    control::BallotNumber,
     frame::{BlockId, Incarnation},
     message::{
         DecodeError, LENGTH_BYTES, Malformed, Message, at_most, encode_head, read_compact, write_compact,
@@ -74,6 +75,8 @@ pub enum Caller {
     Worker {
         #[serde(deserialize_with = "worker_name")]
         name: String,
+        /// The last committed ballot that lists this process. Of two with one name, the later has the higher.
+        listed_by: Option<BallotNumber>,
     },
 }
 
@@ -88,8 +91,8 @@ impl ToRelay {
         Self::Hello { version: version::NODES.version, job, caller: Caller::Sender { incarnation } }
     }
 
-    pub fn hello_worker(job: JobId, name: String) -> Self {
-        Self::Hello { version: version::NODES.version, job, caller: Caller::Worker { name } }
+    pub fn hello_worker(job: JobId, name: String, listed_by: Option<BallotNumber>) -> Self {
+        Self::Hello { version: version::NODES.version, job, caller: Caller::Worker { name, listed_by } }
     }
 }
 

@@ -129,7 +129,7 @@ fn another_version_is_recognised_whatever_follows_it() {
     }
     check(hello(), version::NODES);
     check(directive(), version::NODES);
-    check(ToRelay::hello_worker(JobId([1; 16]), "w0".into()), version::NODES);
+    check(ToRelay::hello_worker(JobId([1; 16]), "w0".into(), None), version::NODES);
     check(ToRelay::hello_sender(JobId([1; 16]), 7), version::NODES);
     check(Request::Identify, version::TRAINERS);
     check(Response::Entries(Vec::new()), version::TRAINERS);

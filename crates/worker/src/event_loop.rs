@@ -60,6 +60,7 @@ pub struct Worker {
     course: Course,
     folder_secret: u64,
     seat: Seat,
+    /// The last committed record that lists this process.
     listed_by: Option<BallotNumber>,
     /// As [`WorkerInfo::was_turned_away`].
     was_turned_away: bool,
@@ -123,11 +124,6 @@ impl Worker {
             waiting_for: String::new(),
             name,
         })
-    }
-
-    /// The last committed record that lists this process. Of two processes with one name, the later has the higher.
-    pub fn listed_by(&self) -> Option<BallotNumber> {
-        self.listed_by
     }
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
@@ -361,7 +357,12 @@ impl Worker {
             out.fail(format!("worker {worker} {line}"));
         }
         self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
-        self.receiver.poll_transport(now, || ToRelay::hello_worker(spec.id(), worker.clone()), cache, out);
+        self.receiver.poll_transport(
+            now,
+            || ToRelay::hello_worker(spec.id(), worker.clone(), self.listed_by),
+            cache,
+            out,
+        );
 
         let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
 

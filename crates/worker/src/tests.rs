@@ -16,7 +16,7 @@ use reshuffle_wire::{
     local::{Holding, LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
     patch::Patch,
-    record::{Decisions, JobRecord},
+    record::{Decisions, JobRecord, seat_of},
     relay::{FromRelay, ToRelay},
 };
 
@@ -773,24 +773,20 @@ fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn a_worker_that_hears_no_master_does_not_take_its_name_back_at_a_relay_again_and_again() {
+fn a_worker_tells_relays_the_last_ballot_that_listed_its_process() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     stage.welcome();
-    stage.release_epoch_7(to_epoch_8());
-    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
-    let mut links = Vec::new();
-    for _ in 0..100 {
-        let relay = stage.last_dialled(Role::Relay);
-        if links.last() != Some(&relay) {
-            links.push(relay);
-            stage.say(relay, &FromRelay::Probed { number: 0 });
-            // As when its successor says hello.
-            stage.worker.closed(stage.now, relay, &mut stage.out);
-        }
-        stage.wait(200);
+    for process in [1, 2] {
+        Arc::make_mut(&mut stage.record.voters).insert("w0".into(), seat_of(7, process));
+        stage.release_epoch_7(to_epoch_8());
     }
-    assert!(links.len() < 30, "it has cut its successor off {} times", links.len());
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    let hello = stage.sent_on(stage.last_dialled(Role::Relay)).next().unwrap();
+    let before_the_successors = ballot(stage.record.number.count - 1);
+    assert_eq!(
+        message::decode(hello),
+        Ok(ToRelay::hello_worker(spec().id(), "w0".into(), Some(before_the_successors)))
+    );
 }
 
 #[test]

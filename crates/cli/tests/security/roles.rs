@@ -72,7 +72,7 @@ fn a_relay_or_a_sender_takes_no_worker_whose_name_is_none() {
     for transport in ["relay", "peers"] {
         let job = Job::over(transport);
         let (address, id) = (job.address_listed_to(Role::Worker), job.status().spec.unwrap().id());
-        let hello = |name: String| ToRelay::hello_worker(id, name);
+        let hello = |name: String| ToRelay::hello_worker(id, name, None);
         job.attach(Role::Worker, &address, &hello("w".repeat(128)));
         let mut link = job.dial(insider(Role::Worker), &address);
         assert_eq!(link.say(&hello("w".repeat(129))).bodies().next(), None);
@@ -106,7 +106,7 @@ fn only_an_operator_changes_the_membership() {
 fn only_a_worker_is_sent_samples() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
-    let hello = ToRelay::hello_worker(id, "guest".into());
+    let hello = ToRelay::hello_worker(id, "guest".into(), None);
     job.read_a_sample(&relay, &hello);
     for role in all_but(&[Role::Worker]) {
         let mut link = job.dial(insider(role), &relay);
@@ -119,7 +119,7 @@ fn only_a_worker_is_sent_samples() {
 fn only_a_worker_is_given_the_key_to_the_datagrams() {
     let job = Job::over("multicast");
     let sender = job.address_listed_to(Role::Worker);
-    let hello = ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into());
+    let hello = ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into(), None);
     let answer = job.dial(insider(Role::Worker), &sender).say(&hello).bodies().next().unwrap();
     assert!(matches!(message::decode(&answer), Ok(FromRelay::Key { .. })));
     for role in all_but(&[Role::Worker]) {
@@ -159,7 +159,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
 fn a_relay_passes_on_only_a_senders_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
-    let as_worker = |name: &str| ToRelay::hello_worker(id, name.into());
+    let as_worker = |name: &str| ToRelay::hello_worker(id, name.into(), None);
     let as_sender = ToRelay::hello_sender(id, 1);
     let mut victim = job.attach(Role::Worker, &relay, &as_worker("victim"));
 

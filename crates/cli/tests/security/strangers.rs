@@ -59,7 +59,7 @@ fn a_stranger_cannot_change_the_membership() {
 fn a_stranger_cannot_read_samples() {
     let job = Job::start();
     let (relay, hello) =
-        (job.relay(), ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into()));
+        (job.relay(), ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into(), None));
     job.read_a_sample(&relay, &hello);
     for stranger in strangers(Role::Worker) {
         assert!(
@@ -73,7 +73,7 @@ fn a_stranger_cannot_read_samples() {
 fn a_stranger_cannot_inject_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
-    let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into()));
+    let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into(), None));
     let hello = ToRelay::hello_sender(id, 1);
     for stranger in strangers(Role::Sender) {
         assert!(

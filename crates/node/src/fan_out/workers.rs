@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reshuffle_wire::{
-    control::Loss,
+    control::{BallotNumber, Loss},
     message::LENGTH_BYTES,
     relay::{Address, Receivers, address_of, aliases},
 };
@@ -23,6 +23,9 @@ use crate::{LinkId, Memory, Outbox, Time, machine::ms};
 const INACTIVE_AFTER: Duration = ms(1000);
 /// A worker that says that its disk is busy is waited for this long. A disk that takes longer has hung.
 const BUSY_DISK_HANGS_AFTER: Duration = ms(10_000);
+/// A link keeps its name against a process of an earlier ballot for this long after its queue last moved. It cannot
+/// keep it for good: a link whose machine has lost its power stays open, and a new job numbers its ballots afresh.
+const KEEPS_NAME_FOR: Duration = ms(5000);
 /// Congestion is checked after this long or this many bytes, since a check takes a pass over all workers.
 /// The time alone would not do: with no cap, all that the senders have waiting could cross in one instant.
 const CHECK_EVERY: Duration = ms(1);
@@ -52,6 +55,7 @@ pub struct Workers {
 /// The bytes themselves wait in the shell and the kernel. Only their count is here.
 struct WorkerQueue {
     name: String,
+    listed_by: Option<BallotNumber>,
     address: Address,
     path: LossyPath,
     sent_bytes: u64,
@@ -115,7 +119,15 @@ impl Workers {
         self.loss = loss;
     }
 
-    pub fn add(&mut self, now: Time, link: LinkId, name: String) {
+    /// Whether a caller is a process that has been replaced, and its successor is connected.
+    pub fn is_replaced(&self, now: Time, name: &str, listed_by: Option<BallotNumber>) -> bool {
+        let holder = self.link_of(name).map(|link| &self.queues[&link]);
+        // A process that no ballot has listed yet has only just started.
+        listed_by.is_some()
+            && holder.is_some_and(|it| it.listed_by > listed_by && now < it.moved_at + KEEPS_NAME_FOR)
+    }
+
+    pub fn add(&mut self, now: Time, link: LinkId, name: String, listed_by: Option<BallotNumber>) {
         let address = address_of(&name);
         for alias in aliases(address) {
             self.by_address.entry(alias).or_default().push(link);
@@ -124,6 +136,7 @@ impl Workers {
         path.configure(&self.loss, &name);
         let queue = WorkerQueue {
             name,
+            listed_by,
             address,
             path,
             sent_bytes: 0,
