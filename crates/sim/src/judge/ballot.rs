@@ -64,6 +64,8 @@ pub struct BallotWatch {
     silence: SilenceWatch,
     /// The true records that it has been shown, or has made.
     known: BTreeSet<BallotNumber>,
+    /// The last of those that a holder has sent it, if that was news.
+    last_fetched: Option<BallotNumber>,
     /// The run that each worker's hello remembered.
     runs: BTreeMap<End, RunId>,
     changes: BTreeMap<End, Change>,
@@ -86,6 +88,7 @@ impl BallotWatch {
             votes: Votes::new(if has_etcd { 0 } else { scenario.masters - 1 }, HolderSummary::of(found)),
             silence: SilenceWatch::new(scenario),
             known: found.record().map(|record| record.number).into_iter().collect(),
+            last_fetched: None,
             runs: BTreeMap::new(),
             changes: BTreeMap::new(),
             setting: Setting::default(),
@@ -136,7 +139,7 @@ impl BallotWatch {
     pub fn heard_vote(&mut self, at: End, vote: &FromHolder) {
         self.votes.heard(at, vote);
         if let FromHolder::Record(patch) = vote {
-            self.known.insert(patch.number());
+            self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
         }
     }
 
@@ -157,6 +160,10 @@ impl BallotWatch {
         match order {
             Order::Ballot(request) => return self.requests(from, request, records),
             Order::Vote(vote) => return self.votes.answers(self.master, vote),
+            // A converted record has no seal.
+            Order::WrongJob(line) if line.contains("credentials") => {
+                self.known.retain(|&number| Some(number) != self.last_fetched || number.term > Term(0));
+            }
             Order::WrongJob(_) => {
                 if self.runs.get(&from).is_some_and(|&run| self.known(records).any(|it| it.run != run)) {
                     self.silence.disregard_hello(from);
