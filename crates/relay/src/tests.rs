@@ -19,7 +19,7 @@ fn relay() -> Relay {
 
 fn relay_within(memory: Memory) -> Relay {
     let identity = Identity { name: "r0".into(), incarnation: 1 };
-    Relay::new(RelayConfig { identity, masters: vec!["m0".into()], address: "r0".into(), memory })
+    Relay::new(RelayConfig { identity, job: None, masters: vec!["m0".into()], address: "r0".into(), memory })
 }
 
 #[test]

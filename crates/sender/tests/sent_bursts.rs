@@ -23,7 +23,8 @@ use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 use reshuffle_wire::{
     block::Block,
     control::{
-        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, ToMaster,
+        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, Term,
+        ToMaster,
     },
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
@@ -146,6 +147,7 @@ impl Rig {
         let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
         let config = SenderConfig {
+            job: None,
             identity,
             masters: vec!["m0".into()],
             corpus: [0; 32],
@@ -165,8 +167,8 @@ impl Rig {
         let spec = Box::new(JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes));
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
         let relays = vec![RelayAddress { address: "r0".into(), incarnation: 2 }];
-        for order in [Order::Welcome { spec, link }, Order::Relays(relays)] {
-            rig.say(MASTER, &FromMaster { term: 1, order });
+        for order in [Order::Welcome { job: None, spec, link }, Order::Relays(relays)] {
+            rig.say(MASTER, &FromMaster { term: Term(1), order });
         }
         rig.now += hello_takes;
         rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
@@ -183,11 +185,11 @@ impl Rig {
 
     /// Returns what the relay is told as a result.
     fn order(&mut self, order: Order) -> Vec<ToRelay> {
-        self.replies(MASTER, &FromMaster { term: 1, order })
+        self.replies(MASTER, &FromMaster { term: Term(1), order })
     }
 
     fn reports_after(&mut self, order: Order) -> Vec<ToMaster> {
-        self.tell(MASTER, &FromMaster { term: 1, order });
+        self.tell(MASTER, &FromMaster { term: Term(1), order });
         let to_master = |action| match action {
             Action::Send { link: MASTER, head, .. } => Some(message::decode(&head[LENGTH_BYTES..]).unwrap()),
             _ => None,
@@ -340,7 +342,7 @@ impl Rig {
         let (mut ended, mut problem) = (Vec::new(), None);
         for _ in 0..4 * seconds {
             self.now += Duration::from_millis(250);
-            self.tell(MASTER, &FromMaster { term: 1, order: Order::Alive });
+            self.tell(MASTER, &FromMaster { term: Term(1), order: Order::Alive });
             self.tell(RELAY, &FromRelay::Forwarded { bytes: self.forwarded_bytes, window_bytes: u64::MAX });
         }
         for action in self.out.actions.drain(..) {
@@ -385,7 +387,10 @@ fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
     let hello = ToRelay::hello_worker(spec.id(), "w0".into(), None);
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
-    rig.obey_all([Order::Welcome { spec: Box::new(spec), link }, Order::RelayAssignment(assignment)]);
+    rig.obey_all([
+        Order::Welcome { job: None, spec: Box::new(spec), link },
+        Order::RelayAssignment(assignment),
+    ]);
     rig.tasks.borrow_mut().held_batches = Some(Vec::new());
     rig.tell(worker, &hello);
     rig.tell(worker, &ToRelay::AskFingerprints { number: 1, samples: vec![0] });
@@ -534,7 +539,7 @@ impl Rig {
 
     fn obey_all(&mut self, orders: impl IntoIterator<Item = Order>) {
         for order in orders {
-            self.tell(MASTER, &FromMaster { term: 1, order });
+            self.tell(MASTER, &FromMaster { term: Term(1), order });
         }
     }
 }

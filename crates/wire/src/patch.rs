@@ -199,7 +199,7 @@ mod tests {
     use reshuffle_plan::{SchemeKind, SizeProfile};
 
     use super::*;
-    use crate::message::{read_named, write_named};
+    use crate::message::{read_control, write_control};
 
     fn record(count: u64, members: Membership, released: Option<Membership>, process: u32) -> JobRecord {
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
@@ -228,14 +228,14 @@ mod tests {
 
     fn encoded(patch: &Patch) -> Vec<u8> {
         let mut bytes = Vec::new();
-        write_named(patch, &mut bytes);
+        write_control(patch, &mut bytes);
         bytes
     }
 
     proptest! {
         #[test]
         fn a_patch_yields_its_record_from_its_base_and_from_no_other(base in records(), new in records(), other in records()) {
-            let (patch, _): (Patch, _) = read_named(&encoded(&Patch::between(Some(&base), &new))).unwrap();
+            let (patch, _): (Patch, _) = read_control(&encoded(&Patch::between(Some(&base), &new))).unwrap();
             prop_assert_eq!(patch.apply(Some(&base)), Some(new.clone()));
             prop_assert!(other.number == base.number || patch.apply(Some(&other)).is_none());
             prop_assert_eq!(Patch::between(None, &new).apply(Some(&other)), Some(new));
