@@ -54,7 +54,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         """Learns the ranks from the process group, the first time that one exists. A collective call."""
         if self._needs_group and has_process_group():
-            self._ranks = Ranks.from_group(self._await(Worker.name), group)
+            self._ranks = Ranks.from_group(self._await(Worker.name), self._await_job().id, group)
             self._needs_group = False
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks

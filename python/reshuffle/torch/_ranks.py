@@ -3,7 +3,7 @@
 import os
 import zlib
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -29,15 +29,17 @@ class Ranks:
     """How many ranks of the process group read from each worker. None without a process group."""
 
     @classmethod
-    def from_group(cls, worker_name: str, group: "dist.ProcessGroup | None") -> "Ranks":
-        """Exchanges workers' names with the other ranks, in a collective call.
+    def from_group(cls, worker_name: str, job: str, group: "dist.ProcessGroup | None") -> "Ranks":
+        """Exchanges workers' names and jobs with the other ranks, in a collective call.
 
         Ranks are local to each other if they reach the same worker, which holds under any launcher, whatever
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE), file_digests()), group)
-        _check_one_job([it[:2] for it in places])
+        own = worker_name, job, os.environ.get(LAUNCH_VARIABLE), file_digests()
+        dist.all_gather_object(places, own, group)
+        _check_one_launch([it[2] for it in places])
+        _check_one_job([it[1] for it in places])
         share_files([digests for *_, digests in places], group)
         names = [name for name, *_ in places]
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
@@ -81,12 +83,22 @@ class Ranks:
             )
 
 
-def _check_one_job(places: list[tuple[str, str | None]]) -> None:
-    """Raises if ranks are of separate launches, given each rank's worker and launch.
+def _check_one_job(jobs: Sequence[str]) -> None:
+    """Raises if the ranks' workers are of different jobs, whose slices would overlap."""
+    for rank, job in enumerate(jobs):
+        if job != jobs[0]:
+            raise MembershipMismatch(
+                f"rank 0 reads from job {jobs[0]} and rank {rank} from job {job}, so their slices would "
+                "overlap; give every rank the socket of a worker of one job"
+            )
+
+
+def _check_one_launch(launches: Sequence[str | None]) -> None:
+    """Raises if ranks are of separate launches.
 
     Each launch divides the whole corpus among its own workers, and would wait for ever for the others'.
     """
-    launched = [(rank, launch) for rank, (_, launch) in enumerate(places) if launch is not None]
+    launched = [(rank, launch) for rank, launch in enumerate(launches) if launch is not None]
     for rank, launch in launched:
         first_rank, first_launch = launched[0]
         if launch != first_launch:
