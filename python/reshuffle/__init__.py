@@ -11,6 +11,7 @@ PyTorch users want `reshuffle.torch.Dataset`.
 
 from reshuffle import _native
 from reshuffle._checkpoint import checkpoint
+from reshuffle._marks import Mark, one_for_one
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
@@ -22,6 +23,7 @@ from reshuffle.errors import (
     EpochRepeated,
     Error,
     MembershipMismatch,
+    PositionUnknown,
     Refused,
     Removed,
     SliceExpired,
@@ -38,7 +40,9 @@ __all__ = [
     "EpochRepeated",
     "Error",
     "Job",
+    "Mark",
     "MembershipMismatch",
+    "PositionUnknown",
     "Progress",
     "Refused",
     "Removed",
@@ -53,5 +57,6 @@ __all__ = [
     "checkpoint",
     "connect",
     "fields",
+    "one_for_one",
     "row",
 ]

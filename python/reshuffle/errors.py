@@ -37,6 +37,10 @@ class StateMismatch(Error):
     """A saved position belongs to another job, membership, rank or version of reshuffle."""
 
 
+class PositionUnknown(StateMismatch):
+    """Nothing has said which batches were trained on. The message names the line to add."""
+
+
 class DividedTwice(Error):
     """A sampler or a framework divides a dataset that is already divided. The message names the fix."""
 

@@ -1,5 +1,6 @@
 """A dataset for PyTorch's DataLoader. Needs the `torch` extra."""
 
+from reshuffle._marks import one_for_one
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
@@ -16,4 +17,5 @@ __all__ = [
     "ValidationImageFolder",
     "ValidationLoader",
     "load_loader_state",
+    "one_for_one",
 ]

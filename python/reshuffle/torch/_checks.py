@@ -9,10 +9,10 @@ from functools import partial
 from types import FrameType
 from typing import Any, NamedTuple
 
-import torch
 from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error
+from reshuffle._course import PEEK_BATCHES
 from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
 from reshuffle.torch._loader import (
@@ -23,22 +23,12 @@ from reshuffle.torch._loader import (
     current_framework,
     current_iterator,
     current_loader,
-    current_place,
-    dataset_and_full_batch,
     parts_of,
     watch,
 )
-from reshuffle.torch._passes import (
-    IDLE_PASSES,
-    LOWEST_INDICES,
-    PEEK_BATCHES,
-    DirectPass,
-    LoaderPass,
-    is_repeat,
-)
+from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
-from reshuffle.torch._steps import count_steps, step_watch
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -50,6 +40,15 @@ class Count(NamedTuple):
 
     def at(self, generation: int) -> int:
         return self.number if generation == self.generation else 0
+
+
+class Order(NamedTuple):
+    """How the latest loader reads."""
+
+    is_shuffled: int
+    last_batch: int
+    """The size under which it leaves out a last batch."""
+    generation: int
 
 
 class Share(NamedTuple):
@@ -90,14 +89,8 @@ class Turn:
     has_other_ranks: bool
     is_read_through: bool = False
     """Whether a pass over most of the samples has run out."""
-    idle_passes: int = 0
-    """How many passes in a row have gone beyond a peek at one place in the program, with no work between."""
-    latest_pass: object = None
-    """That place, and the counts of steps and of backward passes."""
-    in_full_batches: int = 0
-    """How many samples a pass under `drop_last` has, once one has come to its last batch."""
-    batches: int = 0
-    """How far the pass had come that last decided that."""
+    long_passes: int = 0
+    """How many passes have gone beyond a peek."""
 
 
 class Watched(NamedTuple):
@@ -106,21 +99,17 @@ class Watched(NamedTuple):
     framework: Framework
     batch_size: Shared[Count]
     """0 until it has read the dataset. It may only hold it."""
-    full_batch: int
-    """Its batch size, if it reads the dataset itself and drops a short last batch. Otherwise 0."""
 
 
 class ReadChecks:
     """Follows the passes over one dataset, in the trainer's process and in its loaders' processes."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_on: bool) -> None:
+        self.is_on = is_on
+        """If not, only the order of the reads is followed, for `check_resumable`."""
         self._samples_read = Shared(Count(0, 0))
         self._passes_read = Shared(Count(0, 0))
-        self._passes_stepped_on = Shared(Count(0, 0))
-        self._steps: Shared[tuple[int]] = Shared((0,))
-        self._is_past_peeking = Shared(Count(0, 0))
-        # 0 while the latest loader reads in order.
-        self._shuffled_batch_size = Shared(Count(0, 0))
+        self._order = Shared(Order(0, 0, 0))
         self._share = Shared(NO_SHARE)
         self._has_run_out = Shared(Count(0, 0))
         # One more than each, so that 0 is none.
@@ -133,22 +122,16 @@ class ReadChecks:
         self._turn: Turn | None
         self._forget_passes()
 
-    def follow_steps(self) -> None:
-        """Call it in the process that trains, which may not be the one that made the dataset."""
-        self._steps = step_watch().shared_count
-
     def start(self, turn: Turn) -> None:
         self._turn = turn
         self._generation.set((turn.generation,))
 
     def watch(self, iterator: Any) -> None:
         """Follows what the trainer takes from an iterator. An `EpochLoader` does so itself."""
-        if iterator is None or get_worker_info() or iterator in self._watched:
+        if not self.is_on or iterator is None or get_worker_info() or iterator in self._watched:
             return
         if (framework := current_framework()) != EPOCH_LOADER:
-            dataset, full_batch = dataset_and_full_batch(iterator)
-            is_ours = getattr(dataset, "__dict__", {}).get("_checks") is self
-            watched = self._watched[iterator] = Watched(framework, Shared(Count(0, 0)), full_batch * is_ours)
+            watched = self._watched[iterator] = Watched(framework, Shared(Count(0, 0)))
             watch(iterator, partial(self._check_batch, watched), partial(self._check_end, watched))
 
     def check_finished_epoch(self) -> Suspicion | None:
@@ -164,13 +147,13 @@ class ReadChecks:
 
     def check_length(self) -> None:
         """Raises if a sampler asks for the length in order to divide it, as DistributedSampler does."""
-        if divider := current_divider():
+        if self.is_on and (divider := current_divider()):
             raise _divided_twice(f"a {divider} divides it again", current_framework())
 
     def check_division(self, fetch: Fetch | None, indices: Sequence[int]) -> None:
         """Raises if the loader that asks for these indices leaves part of the dataset to other ranks."""
         loader = self._loader(fetch)
-        if loader is None:
+        if loader is None or not self.is_on:
             return
         if loader.divider:
             raise _divided_twice(f"a {loader.divider} divides it again", loader.framework)
@@ -184,7 +167,9 @@ class ReadChecks:
 
         PyTorch drops the errors of a pass that was abandoned, so this reaches only one that goes on.
         """
-        if fetch and get_worker_info() and self._places.setdefault(fetch.fetcher, place) != place:
+        if not (self.is_on and fetch and get_worker_info()):
+            return
+        if self._places.setdefault(fetch.fetcher, place) != place:
             raise EpochRepeated(
                 "this pass began before set_epoch(), and its processes have read ahead in the epoch before, "
                 "so those batches would be trained on in place of this one's. To fix it, make a new iterator "
@@ -200,9 +185,11 @@ class ReadChecks:
         current = self._pass(fetch, length, generation)
         is_new = current.samples == 0
         current.add([int(index) % length for index in indices], fetch and fetch.request)
+        if isinstance(current, LoaderPass):
+            self._record_order(current)
+        if not self.is_on:
+            return
         if fetch and isinstance(current, LoaderPass):
-            is_in_order = not current.is_shuffled() and (current.loader.takes_turns or current.processes == 1)
-            self._shuffled_batch_size.set(Count(0 if is_in_order else current.batch_size, generation))
             if shared := current.loader.shared_batch_size:
                 shared.set(Count(current.batch_size, generation))
             _check_coverage(current)
@@ -215,31 +202,29 @@ class ReadChecks:
         self._record_share(current)
         self._check_repeat(current, epoch)
 
-    def has_been_read(self, generation: int, *, has_stepped: bool) -> bool:
-        """Whether there has been more than a peek. In a short epoch only an optimizer's step can tell."""
-        return (self._samples_read if has_stepped else self._is_past_peeking).get().at(generation) > 0
-
-    def dropped_samples(self, length: int) -> int:
-        """How many `drop_last` leaves out of a pass of this length. 0 before its last batch."""
-        turn = self._current_turn()
-        return length - turn.in_full_batches if turn and turn.length == length and turn.in_full_batches else 0
+    def is_read_in_batches(self, generation: int) -> bool:
+        return self._order.get().generation == generation
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
-        """Raises if a loader shuffles, since a count then does not say which samples remain."""
-        batch_size = self._shuffled_batch_size.get().at(generation)
-        # Allow a count in the last batch, since that is where a pass with drop_last ends.
-        if batch_size and 0 < consumed <= length - batch_size:
+        """Raises unless the reads were from the front, since a count does not say which others remain."""
+        order, direct = self._order.get(), self._passes.get(self)
+        if order.generation == generation:
+            is_false = bool(order.is_shuffled) and consumed <= length - order.last_batch
+        else:
+            is_false = isinstance(direct, DirectPass) and direct.belies(consumed, generation)
+        if is_false:
             raise Error(
-                "the DataLoader reads this dataset out of order, so a count of samples would resume at the "
-                "wrong ones. To fix it, remove shuffle=True or in_order=False, since the dataset is already "
-                f"shuffled, or save the state of a StatefulDataLoader instead. {OPT_OUT}"
+                "this dataset has been read out of order, so a count of samples would resume at the wrong "
+                "ones. To fix it, read it from the front, with no shuffle=True, in_order=False or sampler "
+                "of your own, since it is already shuffled; or save the state of a StatefulDataLoader "
+                "instead; or save only between epochs, with consumed=len(dataset)"
             )
 
     def __getstate__(self) -> dict[str, Any]:
         """Describes the loader now, since a process that it spawns will not have it on the stack."""
         self.watch(current_iterator())
         shared = {name: value for name, value in vars(self).items() if isinstance(value, Shared)}
-        return shared | {"_spawned_by": self._describe_loader()}
+        return shared | {"is_on": self.is_on, "_spawned_by": self._describe_loader()}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
@@ -281,7 +266,6 @@ class ReadChecks:
             else:
                 process = get_worker_info()
                 current = DirectPass(length, generation, process.num_workers if process else 1)
-            (current.steps_at_start,) = self._steps.get()
             self._passes[reader] = current
         return current
 
@@ -289,28 +273,16 @@ class ReadChecks:
         """A loader's process may have begun another, by loading a state."""
         (generation,) = self._generation.get()
         if self._turn and self._turn.generation != generation:
-            anew: dict[str, Any] = {"idle_passes": 0, "in_full_batches": 0, "batches": 0}
-            self._turn = replace(self._turn, generation=generation, is_read_through=False, **anew)
+            self._turn = replace(self._turn, generation=generation, is_read_through=False, long_passes=0)
         return self._turn
-
-    def _note_if_last(self, watched: Watched, batches: int) -> None:
-        """The latest iterator decides, unless it is a peek beside one that has gone further."""
-        if (turn := self._current_turn()) and (batches > PEEK_BATCHES or batches >= turn.batches):
-            size, turn.batches = watched.full_batch, batches
-            full = turn.length // size if size else 0
-            turn.in_full_batches = full * size if batches >= full else 0
 
     def _check_batch(self, watched: Watched, batches: int) -> None:
         """Raises on a repeat that shows only in the trainer's process, once a pass is more than a peek."""
-        self._note_if_last(watched, batches + 1)
         turn = self._current_turn() if batches == PEEK_BATCHES + 1 else None
         if not (turn and watched.batch_size.get().at(turn.generation)):
             return
-        steps = count_steps()
-        this_pass = current_place(), steps, step_watch().passes
-        is_idle = this_pass == turn.latest_pass and steps is not None and torch.is_grad_enabled()
-        turn.idle_passes, turn.latest_pass = turn.idle_passes * is_idle + 1, this_pass
-        if turn.is_read_through or turn.idle_passes > IDLE_PASSES:
+        turn.long_passes += 1
+        if turn.is_read_through or is_repeat(turn.long_passes - 1, 0, turn.length):
             raise epoch_repeated(turn.epoch, watched.framework.to_set_epoch)
 
     def _check_end(self, watched: Watched, batches: int) -> None:
@@ -348,6 +320,12 @@ class ReadChecks:
                     self._share.set(NO_SHARE)
                     raise only_a_share(ranks)
         return None
+
+    def _record_order(self, current: LoaderPass) -> None:
+        loader = current.loader
+        is_shuffled = current.is_shuffled() or not (loader.takes_turns or current.processes == 1)
+        last_batch = current.batch_size if loader.drops_last else 1
+        self._order.set(Order(is_shuffled, last_batch, current.generation))
 
     def _record_share(self, current: DirectPass | LoaderPass) -> None:
         samples, margin = current.samples_of_all_processes, current.batch_size * current.processes
@@ -407,22 +385,13 @@ class ReadChecks:
             return
         generation = current.generation
         if current.earlier is None:
-            current.earlier = (
-                self._passes_read.get().at(generation),
-                self._passes_stepped_on.get().at(generation),
-                self._samples_read.get().at(generation),
-            )
-        passes, stepped_on, earlier_samples = current.earlier
-        # Allow one pass with steps, as in a search for the learning rate.
-        if stepped_on > 1 or is_repeat(passes, earlier_samples, current.length):
+            current.earlier = self._passes_read.get().at(generation), self._samples_read.get().at(generation)
+        passes, earlier_samples = current.earlier
+        if is_repeat(passes, earlier_samples, current.length):
             raise epoch_repeated(epoch, _framework(current).to_set_epoch)
         if current.has_wrapped_round():
             fix = f"end each pass after len(dataset) samples, and {_framework(current).to_set_epoch}"
             raise epoch_repeated(epoch, fix)
-        if not current.may_be_a_peek():
-            self._is_past_peeking.set(Count(1, generation))
-        has_stepped = self._steps.get() != (current.steps_at_start,)
-        self._passes_stepped_on.set(Count(stepped_on + has_stepped, generation))
         self._passes_read.set(Count(passes + 1, generation))
         self._samples_read.set(Count(earlier_samples + samples, generation))
 

@@ -12,20 +12,20 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Slice
+from reshuffle import Error, Slice, Worker
 from reshuffle.torch import _state
-from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._loader import current_iterator, is_accelerates_own_count, stateful_fetch
+from reshuffle.torch._loader import current_iterator, is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._state import Division
-from reshuffle.torch._steps import count_steps
 
 T = TypeVar("T")
+A = TypeVar("A")
 
 log = logging.getLogger("reshuffle")
 
@@ -107,16 +107,16 @@ class Dataset(WorkerDataset[T]):
         self._elastic = elastic
         self._early_start = early_start
         self._cursor = Shared(Cursor(0, 0, 0))
-        self._checks = ReadChecks() if check_reads else None
+        self._checks = ReadChecks(is_on=check_reads)
         self._trainer_pid = os.getpid()
         self._slice: Slice | None = None
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
-        self._steps_at_resume: int | None = None
         self._last_read: LastRead | None = None
         # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
         self._asked_epoch: int | None = None
+        self._is_beginning = False
         self._accelerate_count: int | None = None
         self._group = group
         if elastic:
@@ -137,16 +137,14 @@ class Dataset(WorkerDataset[T]):
             self._follow_accelerate(epoch)
         else:
             self._set_epoch(epoch, members)
-            self._asked_epoch = epoch
+            self._asked_epoch = None if self._is_beginning else epoch
 
     def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
         self._part_from_other_ranks()
-        if self._checks:
-            self._checks.follow_steps()
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        suspicion = self._checks.check_finished_epoch() if self._checks else None
+        suspicion = self._checks.check_finished_epoch()
         if members is None and self._elastic:
             members = ranks.by_worker or self._lone_survivor(epoch, saved)
         if members is not None:
@@ -172,7 +170,6 @@ class Dataset(WorkerDataset[T]):
 
         start = _state.start_in(state, self._division(part)) if state else 0
         self._loaded_state, self._resumed_from = None, saved
-        self._steps_at_resume = count_steps() if saved else None
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
@@ -226,8 +223,7 @@ class Dataset(WorkerDataset[T]):
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
-        if self._checks:
-            self._checks.check_length()
+        self._checks.check_length()
         if not self._cursor.get().has_epoch and self._tail != "uneven":
             return self._whole_length()
         part, start = self._current()
@@ -266,10 +262,9 @@ class Dataset(WorkerDataset[T]):
         if consumed is None and self._is_asked_by_an_earlier_pass(part, start):
             consumed = 0
         length = len(self._positions(part))
-        if self._checks and consumed:
+        if consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
-        dropped = self._checks.dropped_samples(length - start) if self._checks and consumed else 0
-        return _state.saved(self._division(part), start, consumed, length, dropped)
+        return _state.saved(self._division(part), start, consumed, length)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -319,15 +314,30 @@ class Dataset(WorkerDataset[T]):
         epoch, self._asked_epoch = self._asked_epoch, None
         return epoch
 
-    def _begin(self, epoch: int, state: _state.State | None) -> Callable[[int], dict[str, Any]]:
-        """Sets the epoch for an `EpochLoader`. Returns what gives its state after a number of samples."""
+    def _begin(self, epoch: int, state: _state.State | None, is_own: bool) -> dict[str, Any]:
+        """Sets the epoch for an `EpochLoader`, and returns the state before its first sample."""
         if state:
             self._loaded_state = _state.loaded(state)
-        self.set_epoch(epoch)
-        self._asked_epoch = self._resumed_from = None
+        self._is_beginning = True
+        try:
+            self.set_epoch(epoch)
+        finally:
+            self._is_beginning = False
+        self._resumed_from = None
         part, start = self._current()
-        division, length = self._division(part), len(self._positions(part))
-        return lambda consumed: _state.saved(division, start, consumed, length)
+        return _state.saved(self._division(part), start, 0, len(self._positions(part)))
+
+    def _rank_name(self) -> str:
+        """Names this rank by the samples that it gets, which its number in a process group does not fix."""
+        return f"{self._await(Worker.name)}/{self._ranks.local_rank}"
+
+    def _from_all_ranks(self, own: A) -> list[A] | None:
+        """Every rank's `own`, in a collective call. None if there is no process group to ask."""
+        if not (self._ranks.by_worker and has_process_group()):
+            return None
+        everyone = [own] * dist.get_world_size(self._group)
+        dist.all_gather_object(everyone, own, self._group)
+        return everyone
 
     def _follow_accelerate(self, count: int) -> None:
         """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
@@ -339,13 +349,11 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(self.part.epoch + 1, None)
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
-        """The state that was loaded for this epoch. It holds until more than a peek has been read."""
+        """The state that was loaded for this epoch. It holds until another epoch or state is given."""
         if state := self._loaded_state:
             _state.check_job(state, self._await_job().id)
-        elif state is None and self._resumed_from and self._checks:
-            has_stepped = count_steps() != self._steps_at_resume
-            if not self._checks.has_been_read(self._generation, has_stepped=has_stepped):
-                state = self._resumed_from
+        elif state is None:
+            state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
 
     def _is_asked_by_an_earlier_pass(self, part: Slice, start: int) -> bool:
@@ -360,11 +368,10 @@ class Dataset(WorkerDataset[T]):
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
-        if self._checks:
-            ranks, length = self._ranks, len(self._positions(part)) - start
-            counts = ranks.total(len(part.members)), ranks.local_ranks
-            turn = Turn(self._generation, part.epoch, length, counts, self._group, bool(ranks.by_worker))
-            self._checks.start(turn)
+        ranks, length = self._ranks, len(self._positions(part)) - start
+        counts = ranks.total(len(part.members)), ranks.local_ranks
+        turn = Turn(self._generation, part.epoch, length, counts, self._group, bool(ranks.by_worker))
+        self._checks.start(turn)
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 
@@ -385,21 +392,18 @@ class Dataset(WorkerDataset[T]):
         return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
-        fetch = self._checks.current_fetch() if self._checks else stateful_fetch()
+        fetch = self._checks.current_fetch()
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
-        if self._checks:
-            self._checks.check_division(fetch, indices)
+        self._checks.check_division(fetch, indices)
         part, start = self._current()
         place = part.epoch, part.checkpoint, start
-        if self._checks:
-            self._checks.check_one_epoch(fetch, place)
-        if fetch or not self._checks:
+        self._checks.check_one_epoch(fetch, place)
+        if fetch:
             self._last_read = LastRead(place, fetch and weakref.ref(fetch.fetcher))
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
-        if self._checks:
-            self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
+        self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
         items = [self._checked_item(keys[position], part[position]) for position in positions]

@@ -1,41 +1,45 @@
-"""A DataLoader's batches, epoch after epoch, with a position that a checkpoint can hold."""
+"""A DataLoader's batches, epoch after epoch, with a position that the training loop commits."""
 
 import copy
-import json
-import pickle
-import weakref
-from collections.abc import Callable, Generator, Iterator, Mapping
-from contextlib import suppress
-from dataclasses import asdict, dataclass
+import operator
+import warnings
+from collections.abc import Generator, Iterator, Mapping
+from contextlib import closing
+from dataclasses import replace
 from itertools import islice
+from types import SimpleNamespace
 from typing import Any
 
-from torch.utils.data import DataLoader, SequentialSampler
-from torch.utils.weak import WeakIdKeyDictionary
+from torch.utils.data import DataLoader
 
-from reshuffle import Error, StateMismatch
+from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle._course import PEEK_BATCHES, Course, Pass
+from reshuffle._marks import Mark, Stage, Staged, Tally, miscounted
+from reshuffle._position import Saved, Span
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
-from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._extent import Extent, current_extent
-from reshuffle.torch._failures import Batches, Failure, attempts
+from reshuffle.torch._failures import Batches, Failure
 from reshuffle.torch._frameworks import EPOCH_LOADER
-from reshuffle.torch._loader import Consumer, current_consumer
-from reshuffle.torch._passes import PEEK_BATCHES
-from reshuffle.torch._private import uncompiled
-from reshuffle.torch._readers import Pass, Position, Reader, Readers
-from reshuffle.torch._source import is_start_of_a_loop
-from reshuffle.torch._steps import last_optimizer
-from reshuffle.torch._stock_lightning import Resume, current_resume
+from reshuffle.torch._length_check import LengthCheck
+from reshuffle.torch._passes import is_repeat
+from reshuffle.torch._spans import SpanReader
+from reshuffle.torch._stock_lightning import check_resume
 
-# The optimizer that has trained on each dataset's epoch 0, while no later epoch has been read.
-_trained_on_first_epoch: Any = WeakIdKeyDictionary()
-# The same for any dataset of one job, worker and local rank, once that is most of the epoch and so no trial.
-_trained_on_most_of_it: dict[tuple[str, str, int], Any] = {}
+# Each job, worker and local rank of which a loader in this process has read an epoch through.
+_read_through: set[tuple[str, str, int]] = set()
+
+
+class _Sampler:
+    """Gives a loader a `sampler`, since that is what frameworks tell of each epoch."""
+
+    def __get__(self, loader: "EpochLoader | None", _owner: object) -> Any:
+        return self if loader is None else SimpleNamespace(set_epoch=loader.set_epoch)
 
 
 class EpochLoader:
     """Wraps the DataLoader of a `Dataset`. Each whole pass is the next epoch, and its state resumes exactly.
+
+    The state is the position after the last `commit`. Reading never moves it.
 
     It is no DataLoader itself, so frameworks do not divide it again. If a process group exists, making one is
     a collective call.
@@ -46,425 +50,371 @@ class EpochLoader:
             get the same batches: one reads each batch, and broadcasts it.
     """
 
+    sampler: Any = _Sampler()
+    _to_commit = (
+        "call loader.commit(n) after the optimizer's step, in `for n, batch in enumerate(loader, 1)`, and "
+        "loader.commit(0) before the loop if it may save before its first step"
+    )
+
     def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
-        self.dataset, self.batch_size = _check_loader(loader)
-        self._loader = loader
-        self._replica = self.dataset.join_group(dp_rank)
-        self._machines = len(self._replica.readers) if self._replica else 1
-        self._job = self.dataset._await_job().id
-        whole, short = divmod(self.dataset._whole_length(), self.batch_size)
-        self._length = (whole + bool(short and not loader.drop_last)) * self._machines
-        self._readers = Readers()
-        self._samples = self._job, self.dataset._socket, self.dataset._ranks.local_rank
-        earlier = _trained_on_most_of_it.get(self._samples)
-        self._earlier_optimizer = _trained_on_first_epoch.pop(self.dataset, earlier)
-        # Where a new iterator starts, and the position for as long as none has been trained on.
-        self._start = self._settled = self._edge(0)
-        self._pass: Pass | None = None
-        self._loaded: Position | None = None
-        # The epoch that a resumed loop had come to. Batches of an earlier one may still have had no step.
-        self._loop_epoch = 0
-        self._awaits_loop = False  # from a resume until a loop starts at `next_epoch`
-        # Set if a framework's trainer leads. It tells that trainer's reads from a hook's.
-        self._is_read_for_training: Callable[[], bool] | None = None
-        self._first: _FirstBatches | None = None
-        self._has_met_lightning = False
+        self._loader, self._reader = loader, SpanReader(loader, dp_rank)
+        self.dataset, self.batch_size = self._reader.dataset, self._reader.batch_size
+        self.latest_tally: Tally | None = None
+        job = self.dataset._await_job()
+        self._job, self._rank = job.id, self.dataset._rank_name()
+        self._is_alone = self.dataset._ranks.total(len(job.members)) == 1
+        self._course = Course(self._job)
+        self._lengths = LengthCheck(self._reader.epoch_batches)
+        # Whether other ranks may stand elsewhere; and if so, where they do, as far as that is known.
+        self._is_own = False
+        self._gathered: Saved | None = None
+        # In a pickled copy, the state of an original that had no commit.
+        self._untold: Saved | None = None
+        self._hinted: Tally | None = None
 
-    @property
-    def next_epoch(self) -> int:
-        """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
-        is_resuming = self._awaits_loop and (self._loop_epoch or self._position() == self._loaded)
-        if is_resuming and is_start_of_a_loop("next_epoch"):
-            has_only_peeked = self._readers.forget_peeks()
-            self._undo_peek_beyond()
-            at = self._position()
-            if has_only_peeked and at == self._loaded and not at.is_over and at.epoch < self._start.epoch:
-                self._move_to(at)
-            # This loop has a pass to spare for batches that had no step, and may have no other.
-            self._loop_epoch, self._awaits_loop = 0, False
-        epoch = self._next_epoch()
-        return max(epoch, self._loop_epoch)
+    def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
+        """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
 
-    @next_epoch.setter
-    def next_epoch(self, epoch: int) -> None:
-        self.set_epoch(epoch)
-
-    def __len__(self) -> int:
-        """The batches in a whole epoch, also when a resume leaves fewer."""
-        return self._length
-
-    def set_epoch(self, epoch: int) -> None:
-        """Makes the next pass read this epoch. Needed only to jump, or after a pass that stopped early.
-
-        The dataset's `set_epoch` does the same. After `load_state_dict`, the saved epoch goes on from the
-        saved batch.
+        Args:
+            at: How many of this pass's batches are done, on every rank. Count from 1, also after a resume,
+                and leave out batches that raised. 0 says that nothing new is. Or a mark from `marked`.
+            ahead: Allows a count below what has been handed out, as behind a prefetcher. The wrapper must
+                yield one batch for each that it reads, in order.
         """
-        self.dataset._take_asked_epoch()
-        self._earlier_optimizer = None
-        self._move_past_finished()
-        if epoch == self._loop_epoch and (self._start.epoch < epoch or self._has_only_peeked_beyond()):
-            return
-        self._loop_epoch = 0
-        if epoch == self._start.epoch:
-            if self._pass and self._readers.has_begun(self._pass):
-                self._move_to(self._start)
-            elif self._is_led:
-                self._settled = self._start  # a state may be from the end of the epoch before
-        elif self._loaded and epoch == self._loaded.epoch and self._position() == self._loaded:
-            self._move_to(self._loaded)
+        if isinstance(at, Mark):
+            self._commit(at, is_own=True)
+        elif (count := operator.index(at)) < 0:
+            raise ValueError(f"commit() counts batches, so it cannot take {count}")
+        elif count:
+            self._commit(self._course.mark_of(count, ahead=ahead))
         else:
-            self._move_to(self._edge(epoch))
+            self._course.is_told = True
 
-    def next_pass_length(self) -> int:
-        """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
-        self._undo_peek_beyond()
-        current = self._open()
-        current.is_counted = True
-        self._provide_for_peeks(current)
-        return self._length_from(current)
+    def commit_current(self) -> None:
+        """Commits the batch in hand. It is for a framework's hooks, where no loop of yours counts batches."""
+        self._commit(self._mark_in_hand(), is_own=self._is_own)
 
-    def __iter__(self) -> Iterator[Any]:
-        return Batches(self._next_pass())
+    def end_epoch(self) -> None:
+        """Says that nothing more is owed of the last pass's epoch, as when its last gradients are dropped."""
+        self._course.end_epoch()
+        self._is_own, self._gathered = False, None
 
-    def _next_pass(self) -> Generator[Any, None, None]:
-        # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        self._undo_peek_beyond()
-        self._move_past_finished(current_consumer())
-        if not (self._is_led or self._has_met_lightning) and (resume := current_resume(self._job)):
-            self._meet(resume)
-        epoch = self._next_epoch()
-        yield from self._rest_of_epoch()
-        # Batches that had had no step lead the pass of the epoch that the loop had come to.
-        while epoch < self._loop_epoch:
-            self._move_past_finished(current_consumer())
-            if self._start.epoch != (epoch := epoch + 1):
-                return
-            yield from self._rest_of_epoch()
-
-    def _meet(self, resume: Resume) -> None:
-        """Lightning names no epoch to this loader, and loads its state only now and then."""
-        is_untold = self._loaded is None and self._start == self._edge(0)
-        if is_untold and not resume.batches and resume.epoch_batches <= self._length:
-            if self.dataset._checks and resume.epoch_batches == self._length:
-                resume.check_nothing_is_skipped()
-            self.set_epoch(resume.epoch)
-        rest = self._length_from(self._open())
-        if self.dataset._checks:
-            resume.check(self._start.epoch, rest, self._length)
-        self._has_met_lightning = True
-
-    def _rest_of_epoch(self) -> Iterator[Any]:
-        current = self._open()
-        if not current.turns:
-            self._move_past()
+    def gather(self) -> None:
+        """Makes any rank's state serve for all, until the next commit of a mark. A collective call."""
+        own = self._saved()
+        everyone = self.dataset._from_all_ranks((self._rank, replace(own, ranks=None)))
+        if everyone is None:
             return
-        batches = self._batches(current)
-        is_short = len(current.turns) <= PEEK_BATCHES and not self._is_led
-        extent = current_extent(self, len(current.turns)) if is_short else Extent.UNKNOWN
-        with self._readers.open(current, extent) as reader:
-            for _ in current.turns:
-                self._check_may_go_on(reader)
-                try:
-                    batch = next(batches)
-                except StopIteration as stop:
-                    raise Error(
-                        f"the DataLoader ended after {reader.taken} of {len(current.turns)} batches; "
-                        "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
-                    ) from stop
-                if isinstance(batch, Failure):
-                    self._readers.count_failure(reader)
-                else:
-                    self._readers.count_batch(reader, batch)
-                yield batch
-            reader.has_run_out = True
+        positions = {rank: it.position for rank, it in everyone}
+        # The notes of the rank that is furthest behind cover what any rank owes.
+        states = sorted((it for _, it in everyone), key=lambda it: (not it.untold, it.position.next_epoch))
+        is_common = states[0].untold or len(set(positions.values())) == 1
+        self._gathered = states[0] if is_common else states[0].with_ranks(positions)
 
-    @uncompiled
     def state_dict(self) -> dict[str, Any]:
-        """The position after the batches that have reached the weights. One rank's serves for all.
+        """The position after the last commit. It never raises or waits.
 
-        Those are the ones that the loop had worked on by the last step of a PyTorch optimizer, and not any
-        that a wrapper has fetched ahead. In a loop with no optimizer they are all that have been handed out.
+        One rank's state serves for all if the loop commits counts, or after `gather`. If batches have been
+        handed out and there has been no commit, it warns, and the state loads only with `untrained`.
         """
-        self._catch_up()
-        if self._is_led:
-            return asdict(self._position())
-        if self.dataset._checks and self._readers.is_fetched_by_a_thread():
-            raise Error(
-                "a thread fetches this loader's batches ahead of the loop, so the loader cannot know which "
-                "have been trained on. To fix it, leave reading ahead to the DataLoader's num_workers, or "
-                "save dataset.state_dict(consumed=N) in place of the loader's state"
+        saved = self._saved_for_ranks()
+        if saved.untold:
+            warnings.warn(
+                "nothing has said which batches were trained on, so loading this state will raise "
+                f"PositionUnknown. To fix it, {self._to_commit}",
+                stacklevel=2,
             )
-        return asdict(self._state())
+        return saved.as_dict()
 
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines."""
-        position, loop_epoch = Position(**state).split_loop_epoch()
-        _state.check_job(position.dataset_state, self._job)
-        if position.turn and position.layout != self._layout():
+    def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
+        """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines.
+
+        Args:
+            untrained: For a state that was saved with no commit: how many of the last batches that had been
+                handed out had not reached the weights. Other states ignore it.
+        """
+        saved = Saved.parse(state)
+        _state.check_job(saved.position.dataset_state, self._job)
+        if saved.untold:
+            if untrained is None:
+                raise self._unknown(saved.untold)
+            saved = saved.told(operator.index(untrained))
+        position = saved.position_of(self._rank)
+        if position.turn and position.layout != self._reader.layout:
             raise StateMismatch(
                 f"the state was saved when only {position.turn} of a replica's machines had had their turn, "
                 "so it needs the same machines and batch size; resume from a step that is a multiple of a "
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
         self.dataset._take_asked_epoch()
-        self._load(position, loop_epoch)
+        self._load(saved)
 
-    def _load(self, position: Position, loop_epoch: int) -> None:
-        """Leaves the dataset alone, since in a pickle that began with it, it is still empty."""
-        self._move_to(position)
-        self._loaded, self._earlier_optimizer, self._loop_epoch = position, None, loop_epoch
-        self._awaits_loop = True
-        if position.is_at_step:
-            self._readers.expect_steps()
-        if position.is_over:
-            self._start = self._edge(position.epoch + 1)
+    @property
+    def next_epoch(self) -> int:
+        """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
+        self._follow_dataset()
+        return self._course.next_epoch()
+
+    @next_epoch.setter
+    def next_epoch(self, epoch: int) -> None:
+        self.set_epoch(epoch)
+
+    def set_epoch(self, epoch: int) -> None:
+        """Makes the next pass read this epoch. The dataset's `set_epoch` does the same.
+
+        Call it to jump, after a pass that stopped early, and before each pass if gradients carry over from
+        one epoch to the next. After `load_state_dict`, the saved epoch goes on from the saved batch.
+        """
+        self.dataset._take_asked_epoch()
+        commits = self._course.commits
+        self._course.set_epoch(operator.index(epoch))
+        if self._course.position != commits.position:
+            self._is_own, self._gathered = False, None
+
+    def __len__(self) -> int:
+        """The batches in a whole epoch, also when a resume leaves fewer."""
+        tally, course = self.latest_tally, self._course
+        if self._is_checked and tally and tally.is_open and not tally.attempts:
+            # This is where `list(loader)` asks, which needs only a hint.
+            self._hinted = tally
+            if course.start.epoch < course.epoch and not course.is_read_through:
+                self._lengths.check_start(self._pass_length(self._open_pass()), is_asking=True)
+        elif self._is_checked:
+            self._lengths.note_whole()
+        return self._reader.epoch_batches
+
+    def next_pass_length(self) -> int:
+        """How many batches the next pass has. Waits for its epoch, so every rank must call it."""
+        self._lengths.note_pass()
+        return self._pass_length(self._open_pass())
+
+    def __iter__(self) -> Iterator[Any]:
+        return self._iterate(is_marked=False)
+
+    def marked(self) -> Iterator[tuple[Any, Mark]]:
+        """One pass, as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
+        return self._iterate(is_marked=True)
+
+    def through(self, *stages: Stage) -> Staged:
+        """This loader behind wrappers, to give to a framework, which gets bare batches.
+
+        Args:
+            stages: Each maps an iterator of `(batch, mark)` pairs to another. See `reshuffle.one_for_one`.
+        """
+        return Staged(self, stages)
+
+    def peek(self, batches: int = 1) -> list[Any]:
+        """The next pass's first batches. It never counts as a pass."""
+        self._follow_dataset()
+        spans = map(self._open_span, self._epochs_of(self._course.open_pass()))
+        with closing(Batches(it for span in spans for it in self._attempts(span))) as first:
+            return list(islice(first, batches))
 
     def __getstate__(self) -> dict[str, Any]:
-        """A copy has the position, and none of the iterators."""
-        self._catch_up()
-        state = None if self._is_led else self._state()
-        self._move_past_finished()
-        fresh = {"_readers": Readers(), "_pass": None, "_earlier_optimizer": None, "_first": None}
-        return self.__dict__ | fresh | {"_settled": self._position(), "_to_load": state}
+        """A copy resumes from this loader's state, and has none of its iterators."""
+        twin, course, saved = object.__new__(EpochLoader), self._course, self._saved_for_ranks()
+        vars(twin).update(vars(self), _course=Course(self._job), latest_tally=None, _hinted=None)
+        twin._course.is_led, twin._course.is_told = course.is_led, course.is_told
+        if saved.untold:
+            twin._untold = saved
+        elif not course.is_new:
+            twin._load(saved)
+            if course.current.is_named and not course.current.tallies:
+                twin._course.set_epoch(course.epoch)
+        return vars(twin)
 
-    def __setstate__(self, fields: dict[str, Any]) -> None:
-        self.__dict__.update(fields)
-        if (state := self.__dict__.pop("_to_load", None)) and state != self._edge(self._start.epoch):
-            self._load(*state.split_loop_epoch())
-            if fields["_start"].is_over:  # the loop has named that epoch, and has its empty pass to come
-                self._start = fields["_start"]
-
-    def _state(self) -> Position:
-        if (epoch := self._readers.epoch_in_use()) is None:
-            epoch = self._start.epoch + (self._pass is not None and self._readers.has_been_left(self._pass))
-        return self._position().with_loop_epoch(max(epoch, self._loop_epoch))
-
-    def _follow(self, count_own_steps: Callable[[], int], is_read_for_training: Callable[[], bool]) -> None:
-        """Hands the epoch to a framework's trainer, which counts its own steps and calls `set_epoch`."""
-        self._readers, self._is_read_for_training = Readers(count_own_steps), is_read_for_training
+    # What our modules for frameworks call or override.
 
     @property
     def _is_led(self) -> bool:
-        return self._is_read_for_training is not None
+        """Whether a framework names every epoch."""
+        return self._course.is_led
 
-    def _accumulating(self) -> int:
-        """How many of the latest batches are known to be waiting for a step."""
-        return 0
+    @_is_led.setter
+    def _is_led(self, is_led: bool) -> None:
+        self._course.is_led = is_led
+
+    def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
+        """Commits for all ranks, or if `is_own` for this one only."""
+        self._is_own = is_own
+        if mark != self._course.commits.latest:
+            self._gathered = None
+        self._course.commit(mark)
+
+    def _doubt(self) -> None:
+        """Says that training has gone on by an unknown amount. States are untold until the next commit."""
+        self._course.is_told, self._gathered = False, None
+
+    def _mark_in_hand(self) -> Mark:
+        tally = self._course.current.furthest
+        if not tally.count:
+            raise miscounted(1, 0)
+        return tally.mark(tally.count)
 
     def _most_batches(self) -> int | None:
         """After how many batches a whole epoch ends, if that is early."""
         return None
 
-    def _length_from(self, current: Pass) -> int:
-        whole = self._most_batches() or self._length
-        return len(current.turns) + max(self._loop_epoch - self._start.epoch, 0) * whole
+    def _attempts(self, span: Span) -> Generator[Any, None, None]:
+        """Yields each batch of a span, or its `Failure`."""
+        batches = self._reader.read(span)
+        for taken in range(len(span)):
+            if not self._reader.is_at(span):
+                raise _overtaken()
+            try:
+                yield next(batches)
+            except StopIteration as stop:
+                raise Error(
+                    f"the DataLoader ended after {taken} of {len(span)} batches; "
+                    "look for a StopIteration in its collate_fn or in the dataset's __getitem__"
+                ) from stop
 
-    def _next_epoch(self) -> int:
-        self._catch_up()
-        return self._start.epoch + self._has_finished()
+    # Reading.
 
-    def _has_only_peeked_beyond(self) -> bool:
-        """Whether a peek has gone through the batches that lead a resumed pass, and into its own epoch."""
-        if not (self._loaded and self._pass and self._loaded.epoch < self._start.epoch == self._loop_epoch):
-            return False
-        return (
-            not self._is_led
-            and self._position() == self._loaded
-            and self._readers.has_only_peeked(self._pass)
-        )
+    @property
+    def _is_checked(self) -> bool:
+        return self.dataset._checks.is_on and not self._is_led
 
-    def _undo_peek_beyond(self) -> None:
-        self._catch_up()
-        if self._loaded and self._has_only_peeked_beyond():
-            self._move_to(self._loaded)
+    def _iterate(self, *, is_marked: bool) -> Batches:
+        tally = self.latest_tally = Tally()
+        return _CountedBatches(self._read_pass(tally, is_marked), tally)
 
-    def _position(self) -> Position:
-        return self._readers.position(self._accumulating()) or self._settled
+    def _read_pass(self, tally: Tally, is_marked: bool) -> Generator[Any, None, None]:
+        # A generator, so that nothing waits for an epoch before its first batch is wanted.
+        course, current = self._course, self._open_pass()
+        length = self._pass_length(current)
+        goes_by_length = self._is_checked and tally is not self._hinted
+        if self._is_checked:
+            check_resume(self)
+        if goes_by_length:
+            self._lengths.check_start(length)
+        epochs = self._epochs_of(current)
+        current.add(tally)
+        try:
+            for span in map(self._open_span, epochs):
+                with closing(self._attempts(span)) as batches:
+                    for number in range(1, len(span) + 1):
+                        self._check_may_go_on(current, tally, skips=epochs.start > current.start.epoch)
+                        batch, mark = next(batches), course.mark(span, number)
+                        has_failed = isinstance(batch, Failure)
+                        course.hand_out(tally, mark, is_marked=is_marked, has_failed=has_failed)
+                        if mark.is_last:
+                            _read_through.add(self._samples())
+                        yield (batch, mark) if is_marked and not has_failed else batch
+        finally:
+            tally.is_open = False
+        course.run_out(current)
+        if goes_by_length and current is course.current:
+            latest = course.commits.latest
+            committed = latest.batches if latest and latest.epoch == current.epoch else 0
+            self._lengths.check_end(length, committed, course.commits.step_batches)
 
-    def _edge(self, epoch: int, *, is_over: bool = False) -> Position:
-        return Position(epoch, is_over, json.dumps({"job": self._job}))
+    def _open_pass(self) -> Pass:
+        self._follow_dataset()
+        if self._untold and self._untold.untold:
+            raise self._unknown(self._untold.untold)
+        if self._is_checked and self._course.is_new and self._samples() in _read_through:
+            raise epoch_repeated(
+                0, "keep one loader for all epochs, or call set_epoch(epoch) on each new one"
+            )
+        current = self._course.open_pass()
+        self._course.check_pass_is_known()
+        return current
 
-    def _layout(self) -> str:
-        return json.dumps({"batch_size": self.batch_size, "workers": self._replica and self._replica.layout})
+    def _open_span(self, epoch: int) -> Span:
+        start = self._course.start_of(epoch)
+        span = self._reader.open(start, self._most_batches(), is_own=self._is_own)
+        if len(span) and not start.is_mid_epoch and (first := span.position_after(0)).is_mid_epoch:
+            self._course.begin_at(first)
+        return span
 
-    def _move_to(self, start: Position) -> None:
-        self._readers.clear()
-        self._start, self._settled, self._pass = start, start, None
+    def _epochs_of(self, current: Pass) -> range:
+        """Leaves out owed batches that training has got past, since a look must not take the dataset back."""
+        latest = self._course.commits.latest
+        past = [it.spans[-1].epoch for it in current.tallies if it.is_open and it.attempts > PEEK_BATCHES]
+        if latest and (spans := current.furthest.spans):
+            past.append(spans[-1].epoch)
+        return range(max([current.start.epoch, *past]), current.epoch + 1)
 
-    def _move_past(self) -> None:
-        """Leaves the position as it is, since the last batches may still be waiting for their step."""
-        self._settled = self._position()
-        # A loaded state that no step has moved still holds for its epoch: the pass may have been a peek.
-        if self._start.is_over or self._start != self._settled:
-            self._loaded = None
-        self._start, self._pass = self._edge(self._start.epoch + 1), None
+    def _pass_length(self, current: Pass) -> int:
+        epochs, whole = self._epochs_of(current), self._most_batches() or self._reader.epoch_batches
+        passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
+        return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 
-    def _has_finished(self, consumer: Consumer | None = None) -> bool:
-        return (
-            not self._is_led and self._pass is not None and self._readers.has_finished(self._pass, consumer)
-        )
+    def _check_may_go_on(self, current: Pass, tally: Tally, *, skips: bool) -> None:
+        if current is not self._course.current:
+            raise _overtaken()
+        if tally.attempts == PEEK_BATCHES and self.dataset._checks.is_on:
+            others = [it.attempts for it in current.tallies if it.attempts > PEEK_BATCHES]
+            if skips or is_repeat(len(others), sum(others), self._pass_length(current)):
+                raise epoch_repeated(current.epoch, f"{EPOCH_LOADER.to_set_epoch}, or look with peek(n)")
 
-    def _move_past_finished(self, consumer: Consumer | None = None) -> None:
-        if self._has_finished(consumer):
-            self._move_past()
+    def _samples(self) -> tuple[str, str, int]:
+        return self._job, self.dataset._socket, self.dataset._ranks.local_rank
 
-    def _catch_up(self) -> None:
+    def _follow_dataset(self) -> None:
         """Takes in an epoch that the program has given to the dataset itself."""
-        if self._is_led or (epoch := self.dataset._take_asked_epoch()) is None:
+        epoch, course = self.dataset._take_asked_epoch(), self._course
+        if epoch is None or (self._is_led and epoch == course.epoch):
             return
-        if self._loaded and epoch < self._loaded.epoch and self._position() == self._loaded:
+        if self._is_led:
+            raise Error(
+                f"the trainer is in epoch {course.epoch}, but the dataset was set to epoch {epoch}; "
+                "remove that call of set_epoch(), since the trainer makes its own"
+            )
+        if (start := course.resumes_from) and epoch < start.epoch:
             raise StateMismatch(
-                f"the loader's state is in epoch {self._loaded.epoch}, but the dataset was then set to epoch "
+                f"the loader's state is in epoch {start.epoch}, but the dataset was then set to epoch "
                 f"{epoch}; start the loop at loader.next_epoch, or call loader.set_epoch({epoch}) to go back"
             )
         self.set_epoch(epoch)
 
-    def _open(self) -> Pass:
-        """The next pass. One that stopped early is not left behind, so that a peek costs no epoch."""
-        self._catch_up()
-        self._move_past_finished()
-        start = self._start
-        if (asked := self.dataset._take_asked_epoch()) not in (None, start.epoch):
-            raise Error(
-                f"the trainer is in epoch {start.epoch}, but the dataset was set to epoch {asked}; "
-                "remove that call of set_epoch(), since the trainer makes its own"
+    # States.
+
+    def _saved(self) -> Saved:
+        """This rank's own state. Changes nothing, since a signal handler may ask at any moment."""
+        course, epoch, start = self._course, self.dataset._asked_epoch, self._course.resumes_from
+        if not (epoch is None or self._is_led or (start and epoch < start.epoch)):
+            course = copy.copy(course)
+            course.set_epoch(epoch)
+        return self._untold or course.saved()
+
+    def _saved_for_ranks(self) -> Saved:
+        saved, gathered = self._saved(), self._gathered
+        if saved.untold or not self._is_own or self._is_alone:
+            return saved
+        if gathered is None:
+            return saved.with_ranks({self._rank: saved.position})
+        return replace(gathered, loop_epoch=max(gathered.loop_epoch, saved.loop_epoch))
+
+    def _load(self, saved: Saved) -> None:
+        own = saved.position_of(self._rank)
+        # The workers give an epoch only to all ranks, so one that is through with it has an empty pass.
+        start = saved.position.with_nothing_left() if saved.position.next_epoch < own.next_epoch else own
+        if start is not own and not start.is_mid_epoch:
+            raise StateMismatch(
+                "the ranks' positions are a whole epoch apart, so they cannot resume together"
             )
-        if self._pass and self._pass.generation == self.dataset._generation:
-            return self._pass
-        if start.is_over:
-            self._pass = Pass(range(0), lambda _: start, self.dataset._generation)
-            return self._pass
-        state_after = self.dataset._begin(start.epoch, start.dataset_state if start.is_mid_epoch else None)
-        turns = range(start.turn, len(self._loader) * self._machines)
-        if (most := self._most_batches()) is not None:
-            turns = turns[: max(most - (self._length - len(turns)), 0)]
+        self._course.load(replace(saved, position=own), start)
+        self._is_own = saved.ranks is not None
+        self._gathered, self._untold = saved if self._is_own else None, None
 
-        def position_after(batches: int) -> Position:
-            if batches == len(turns):
-                return self._edge(start.epoch, is_over=True)
-            # The dataset's state has one count for all ranks, so it covers whole rounds of turns.
-            rounds, turn = divmod(turns[batches], self._machines)
-            state = state_after(rounds * self.batch_size)
-            if not (turn or state["start"] or state["checkpoint"]):
-                return self._edge(start.epoch)
-            return Position(start.epoch, False, json.dumps(state), turn, self._layout() if turn else "")
-
-        self._pass = Pass(turns, position_after, self.dataset._generation)
-        # The dataset may have been given a state of its own.
-        if not start.is_mid_epoch and (first := position_after(0)).is_mid_epoch:
-            self._start = self._settled = first
-        return self._pass
-
-    def _provide_for_peeks(self, current: Pass) -> None:
-        """Gives a replica's ranks the first batches beforehand, since a trainer's hook may peek on one."""
-        if not (self._replica and self._is_led and current.turns) or self._first_of(current):
-            return
-        loader, rest = _apart(self._loader), None
-        if not loader.num_workers:
-            loader.collate_fn = _put_off
-        first = list(self._replica.broadcast(loader, current.turns[:PEEK_BATCHES]))
-        if any(isinstance(it, _Uncollated) and it.samples is None for it in first):
-            # Only batches can be sent. Training goes on from these, so that no sample is collated twice.
-            first = list(islice(rest := self._read(current), PEEK_BATCHES))
-        pickled = [pickle.dumps(it) for it in first]
-        self._first = _FirstBatches(current.position_after(0), pickled, rest, current.generation)
-
-    def _first_of(self, current: Pass) -> "_FirstBatches | None":
-        return self._first if self._first and self._first.start == current.position_after(0) else None
-
-    def _batches(self, current: Pass) -> Iterator[Any]:
-        if is_training := self._replica and self._is_read_for_training and self._is_read_for_training():
-            self._provide_for_peeks(current)
-        if (first := self._first_of(current)) and (first.rest or not is_training):
-            return self._look(current, first)
-        return self._read(current)
-
-    def _look(self, current: Pass, first: "_FirstBatches") -> Iterator[Any]:
-        """Needs no other rank for as long as it is a peek."""
-        for it in map(pickle.loads, first.batches):
-            yield self._loader.collate_fn(pickle.loads(it.samples)) if isinstance(it, _Uncollated) else it
-        rest, first.rest = first.rest, None
-        if rest is None or first.generation != current.generation:
-            rest = islice(self._read(current), len(first.batches), None)
-        yield from rest
-
-    def _read(self, current: Pass) -> Iterator[Any]:
-        loader = self._loader
-        # Such a loader has one iterator, which a peek would send back to the start under training's feet.
-        if loader.persistent_workers and self._readers.is_being_read(current):
-            loader = _apart(loader)
-        return self._replica.broadcast(loader, current.turns) if self._replica else attempts(loader)
-
-    def _check_may_go_on(self, reader: Reader) -> None:
-        if reader.over is not self._pass or reader.over.generation != self.dataset._generation:
-            raise Error(
-                "the epoch was set, or a state was loaded, in the middle of this pass; "
-                "make a new iterator after that"
-            )
-        if not self.dataset._checks:
-            return
-        if self._readers.is_repeat(reader):
-            raise epoch_repeated(self._start.epoch, EPOCH_LOADER.to_set_epoch)
-        # A new loader starts at epoch 0. That is right for a new model, and a repeat for the same one.
-        if self._start.epoch:
-            _trained_on_first_epoch.pop(self.dataset, None)
-            _trained_on_most_of_it.pop(self._samples, None)
-        elif reader.trained and (optimizer := last_optimizer()):
-            if self._earlier_optimizer and self._earlier_optimizer() is optimizer:
-                raise epoch_repeated(
-                    0, "keep one loader for all epochs, or call set_epoch(epoch) on each new one"
-                )
-            if reader.trained > PEEK_BATCHES:
-                _trained_on_first_epoch[self.dataset] = weakref.ref(optimizer)
-                if 2 * reader.trained > self._length:
-                    _trained_on_most_of_it[self._samples] = weakref.ref(optimizer)
-
-
-@dataclass
-class _FirstBatches:
-    """What each rank of a replica keeps for peeks."""
-
-    start: Position
-    batches: list[bytes]
-    rest: Iterator[Any] | None
-    """Goes on after them, if the readers' own `collate_fn` has had their samples."""
-    generation: int
-
-
-@dataclass
-class _Uncollated:
-    samples: Any
-    """Pickled, or None if they cannot be."""
-
-
-def _put_off(samples: Any) -> _Uncollated:
-    """Leaves collating to a peek that may never come, since a packer would carry samples on into training."""
-    with suppress(Exception):
-        return _Uncollated(pickle.dumps(samples))
-    return _Uncollated(None)
-
-
-def _apart(loader: DataLoader[Any]) -> DataLoader[Any]:
-    """A copy that shares no persistent processes."""
-    loader = copy.copy(loader)
-    loader._iterator = None
-    return loader
-
-
-def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:
-    """The loader's dataset and batch size. Raises unless a count of its batches says which samples remain."""
-    dataset = loader.dataset
-    if not isinstance(dataset, Dataset):
-        raise TypeError(
-            f"the loader must read a reshuffle.torch.Dataset, not a {type(dataset).__name__}; "
-            "use its transform, or a subclass, in place of a wrapper"
+    def _unknown(self, untold: Mapping[str, Any]) -> PositionUnknown:
+        return PositionUnknown(
+            f"{untold['batches']} batches of the pass had been handed out when this state was saved, and "
+            f"nothing said which were trained on. To fix it, {self._to_commit}. To load this state anyway, "
+            "call loader.load_state_dict(state, untrained=k), where the last k batches had not reached the "
+            "weights: 0 just after a plain loop's step, and more if gradients waited or a wrapper read ahead"
         )
-    if dataset.tail == "uneven":
-        raise ValueError('all ranks must take the same number of steps, so use tail="pad" or "drop"')
-    is_in_order = isinstance(loader.sampler, SequentialSampler) and getattr(loader, "in_order", True)
-    if loader.batch_size is None or not is_in_order:
-        raise ValueError(
-            "give the DataLoader a batch_size, and no sampler, shuffle=True or in_order=False; "
-            "the dataset is already shuffled and divided"
-        )
-    return dataset, loader.batch_size
+
+
+class _CountedBatches(Batches):
+    def __init__(self, attempts: Generator[Any, None, None], tally: Tally) -> None:
+        super().__init__(attempts)
+        self.tally = tally
+
+
+def _overtaken() -> Error:
+    return Error(
+        "the epoch was set, or a state was loaded, in the middle of this pass; make a new iterator after that"
+    )

@@ -5,9 +5,7 @@ shuffled pass that stops early. So this module looks up the call stack. It is th
 private names of PyTorch's loaders. See journal/catching-a-second-division.md.
 """
 
-import dis
 import gc
-import inspect
 import itertools
 import math
 import operator
@@ -19,7 +17,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager
 from dataclasses import dataclass
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import torch
@@ -58,6 +56,7 @@ class Loader:
     """None if a batch sampler does not say."""
     planned_batches: int | None
     """How many batches a whole pass has. None if the sampler does not say, or the dataset is iterable."""
+    drops_last: bool
     is_iterable: bool
     processes: int
     """How many processes read batches. 1 also if the trainer reads them itself."""
@@ -101,11 +100,6 @@ class FetchFinder:
         return self._reads_ours[fetch.fetcher]
 
 
-def stateful_fetch() -> Fetch | None:
-    """The fetch on this thread's stack. Saves the look if the program can have no StatefulDataLoader."""
-    return next(_fetches(_stack()), None) if "torchdata.stateful_dataloader" in sys.modules else None
-
-
 def current_iterator(top: FrameType | None = None) -> Any:
     """The DataLoader's iterator on the call stack, if there is one. See `current_loader`."""
     return next((it for it in _loader_objects(top) if isinstance(it, _BaseDataLoaderIter)), None)
@@ -129,13 +123,6 @@ def watch(iterator: Any, on_batch: Callable[[int], None], on_end: Callable[[int]
             raise
 
     iterator._next_data = next_data
-
-
-def dataset_and_full_batch(iterator: Any) -> tuple[Any, int]:
-    """A loader's own dataset, and its batch size if it drops a short last batch, or else 0."""
-    batches = iterator._index_sampler
-    drops_last = type(batches) is BatchSampler and batches.drop_last
-    return iterator._dataset, batches.batch_size if drops_last else 0
 
 
 def is_error_of_one_batch(error: Exception) -> bool:
@@ -169,75 +156,16 @@ def is_accelerates_own_count() -> bool:
     )
 
 
-def is_called_from(function: str) -> bool:
-    return any(frame.f_code.co_name == function for frame in _stack())
-
-
-def is_in_a_debugger() -> bool:
-    """Whether a function that traces or profiles the program has stopped it, and is running this."""
-    if not (sys.gettrace() or sys.getprofile()):
-        return False
-    hooks = (sys.gettrace(), sys.getprofile(), *(frame.f_trace for frame in _stack()))
-    codes = [getattr(hook, "__code__", None) for hook in hooks]
-    return any(frame.f_code is code for frame in _stack() for code in codes)
-
-
-class Consumer(NamedTuple):
-    """The code that asks an iterator of ours for a batch."""
-
-    code: CodeType | None
-    is_for_statement: bool
-
-    @property
-    def is_generator(self) -> bool:
-        return bool(self.code and self.code.co_flags & inspect.CO_GENERATOR)
-
-    @property
-    def is_loop(self) -> bool:
-        """Whether it is a `for` statement that deals with the batches itself."""
-        return self.is_for_statement and not self.is_generator
+def is_in_a_progress_bar() -> bool:
+    """Whether tqdm is being made, which asks for a length only to show it."""
+    return any(
+        frame.f_code.co_name == "__init__" and _module(frame).startswith("tqdm.") for frame in _stack()
+    )
 
 
 def callers() -> Iterator[FrameType]:
     """The program's frames, innermost first. Looks through progress bars, which hold nothing back."""
     return (it for it in _stack() if not _module(it).startswith(PASSED_THROUGH))
-
-
-def is_read_by(package: str) -> bool:
-    """Whether the code that asks for a batch is that package's."""
-    frame = next(callers(), None)
-    return frame is not None and _module(frame).startswith(package)
-
-
-def modules_at_work() -> set[str]:
-    return set(map(_module, _stack()))
-
-
-def calls_on(thread: int) -> set[tuple[str, str]]:
-    """The module and the name of each function that a thread is in."""
-    with _collector_paused():
-        top = sys._current_frames().get(thread)
-        return {(_module(it), it.f_code.co_name) for it in _stack(top)} if top else set()
-
-
-def current_place() -> int:
-    """The same number whenever the program is at the same instruction, by way of the same calls."""
-    return hash(tuple((it.f_code, it.f_lineno) for it in callers()))
-
-
-def current_consumer() -> Consumer:
-    frame = next(callers(), None)
-    return consumer_at(frame) if frame else Consumer(None, False)
-
-
-def consumer_at(frame: FrameType) -> Consumer:
-    code, at = frame.f_code.co_code, frame.f_lasti
-    # Python 3.12 may point behind the instruction, and 3.10 before it.
-    while dis.opname[code[at]] == "CACHE":
-        at -= 2
-    while dis.opname[code[at]] == "EXTENDED_ARG":
-        at += 2
-    return Consumer(frame.f_code, dis.opname[code[at]] == "FOR_ITER")
 
 
 def current_loader(top: FrameType | None = None) -> Loader | None:
@@ -266,6 +194,7 @@ def current_loader(top: FrameType | None = None) -> Loader | None:
         is_random=isinstance(samplers[-1], RandomSampler),
         batch_size=batch_size,
         planned_batches=_planned_batches(samplers, batch_size) or _hinted_batches(iterator, batch_size),
+        drops_last=any(getattr(sampler, "drop_last", False) for sampler in samplers),
         is_iterable=is_iterable,
         processes=max(iterator._num_workers, 1),
         takes_turns=getattr(iterator, "_in_order", True),

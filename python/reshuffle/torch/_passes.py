@@ -9,9 +9,9 @@ import operator
 from collections.abc import Sequence, Sized
 from typing import Any
 
+from reshuffle._course import PEEK_BATCHES
 from reshuffle.torch._loader import Loader
 
-PEEK_BATCHES = 3
 # So many shuffled indices are all even, or all odd, by chance once in 10^14 passes.
 STRIDE_SAMPLES = 48
 # How many of its lowest indices stand for a pass, when ranks compare theirs.
@@ -19,15 +19,13 @@ LOWEST_INDICES = 32
 # How many of its first indices stand for its order.
 FIRST_INDICES = 4
 # How many short passes may precede training, as for a normalisation's statistics.
-SHORT_PASSES = 3
-# How many of those may come from one place in the program, with gradients on but no backward pass.
-IDLE_PASSES = 2
+SHORT_PASSES = 1
 # What part of the samples a dataset may replace unread, as known to be bad, and still be in order.
 REPLACED_FRACTION = 0.1
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
-    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks don't count."""
+    """Whether one more pass repeats an epoch. Peeks don't count."""
     return earlier_passes > SHORT_PASSES or 2 * earlier_read > length
 
 
@@ -38,9 +36,8 @@ class Pass:
         self.length = length
         self.generation = generation
         self.processes = processes
-        self.earlier: tuple[int, int, int] | None = None
-        """The epoch's earlier passes, those with a step, and their samples. None while this may be a peek."""
-        self.steps_at_start = 0
+        self.earlier: tuple[int, int] | None = None
+        """The epoch's earlier passes, and their samples. None while this may be a peek."""
         self.samples = 0
         self.batch_size = 1
         self._has_gone_back = False
@@ -106,11 +103,11 @@ class DirectPass(Pass):
 
     def may_be_a_share(self) -> bool:
         """Whether these reads, if no more follow, could be one rank's share of the dataset."""
-        return not self.may_be_a_peek()
+        return self.samples > 4 * PEEK_BATCHES
 
-    def may_be_a_peek(self) -> bool:
-        """Whether the reads are so few, even if they are all of a short epoch."""
-        return self.samples <= 4 * PEEK_BATCHES
+    def belies(self, consumed: int, generation: int) -> bool:
+        """Whether so many samples have been read, but not the first so many."""
+        return generation == self.generation and consumed <= self.samples and 0 in self._times_read[:consumed]
 
 
 class Asked:
@@ -222,10 +219,6 @@ class LoaderPass(Pass):
         """
         is_judged = self.loader.planned_batches is not None and self.is_scattered()
         return not is_judged and not self._is_peek(self._batches())
-
-    def may_be_a_peek(self) -> bool:
-        """Whether the reads are so few, even if they are all of a short epoch."""
-        return self._taken(self._batches()) <= PEEK_BATCHES
 
     def _taken(self, batches: int) -> int:
         """The fewest batches that the trainer has taken when this process has begun so many."""

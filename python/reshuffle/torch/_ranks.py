@@ -10,7 +10,6 @@ from typing import Any
 import torch.distributed as dist
 
 from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
-from reshuffle.torch._source import file_digests, share_files
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -36,12 +35,10 @@ class Ranks:
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        own = worker_name, job, os.environ.get(LAUNCH_VARIABLE), file_digests()
-        dist.all_gather_object(places, own, group)
-        _check_one_launch([it[2] for it in places])
-        _check_one_job([it[1] for it in places])
-        share_files([digests for *_, digests in places], group)
-        names = [name for name, *_ in places]
+        dist.all_gather_object(places, (worker_name, job, os.environ.get(LAUNCH_VARIABLE)), group)
+        names, jobs, launches = zip(*places, strict=True)
+        _check_one_launch(launches)
+        _check_one_job(jobs)
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
 
     @classmethod

@@ -37,16 +37,11 @@ class Division(NamedTuple):
         return cls(*(state[name] for name in cls._fields))
 
 
-def saved(
-    division: Division, start: int, consumed: int | None, length: int, dropped: int = 0
-) -> dict[str, Any]:
-    """The state of a rank that began at sample `start` of its `length`, and has `consumed` some since.
-
-    Its loader has `dropped` the last few.
-    """
+def saved(division: Division, start: int, consumed: int | None, length: int) -> dict[str, Any]:
+    """The state of a rank that began at sample `start` of its `length`, and has `consumed` some since."""
     trained = start + (consumed or 0)
     # Never move on under "uneven": another rank may have samples left, and all must ask for one epoch.
-    is_over = trained >= length - dropped and division.tail != "uneven"
+    is_over = trained >= length and division.tail != "uneven"
     return {
         "version": VERSION,
         **division._asdict(),

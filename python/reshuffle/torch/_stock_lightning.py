@@ -7,10 +7,9 @@ from dataclasses import asdict
 from typing import Any, NamedTuple
 
 from reshuffle import StateMismatch
+from reshuffle._position import Position, Saved
 from reshuffle.torch._frameworks import USE_OUR_DATA_MODULE
 from reshuffle.torch._loader import callers
-from reshuffle.torch._readers import Position
-from reshuffle.torch._variables import variables_of
 
 LOOP_MODULES = tuple(f"{it}.loops.training_epoch_loop" for it in ("lightning.pytorch", "pytorch_lightning"))
 
@@ -44,6 +43,12 @@ class Resume(NamedTuple):
             )
 
 
+def check_resume(loader: Any) -> None:
+    """Raises if a Trainer that has resumed would repeat or miss batches of this `EpochLoader`."""
+    if resume := current_resume(loader._job):
+        resume.check(loader._course.epoch, loader.next_pass_length(), len(loader))
+
+
 def current_resume(job: str) -> Resume | None:
     """None unless the training loop of a Trainer that has loaded a checkpoint is asking for a batch."""
     is_fetching = False
@@ -51,7 +56,7 @@ def current_resume(job: str) -> Resume | None:
         module = str(frame.f_globals.get("__name__"))
         is_fetching |= module.endswith(".loops.fetchers")
         if module in LOOP_MODULES:
-            trainer = getattr(variables_of(frame).get("self"), "trainer", None)
+            trainer = getattr(frame.f_locals.get("self"), "trainer", None)
             if not (is_fetching and trainer and trainer.training and trainer.ckpt_path):
                 return None
             batches = trainer.fit_loop.epoch_loop.batch_progress.current.ready
@@ -66,7 +71,8 @@ def _has_skipped_a_rest(trainer: Any, job: str) -> bool:
     states = getattr(trainer.fit_loop, "_combined_loader_states_to_load", [])
     if not (len(states) == 1 and isinstance(states[0], dict) and set(states[0]) == set(asdict(Position(0)))):
         return False
-    saved, loop_epoch = Position(**states[0]).split_loop_epoch()
+    state = Saved.parse(states[0])
+    saved, loop_epoch = state.position, state.loop_epoch
     if saved.dataset_state.get("job", job) != job:
         return False  # a stage on another corpus has no use for that rest
     if loop_epoch or not saved.is_mid_epoch or saved.epoch != trainer.current_epoch - 1:

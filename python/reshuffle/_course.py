@@ -1,0 +1,273 @@
+"""A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
+
+from dataclasses import dataclass, field
+
+from reshuffle._commits import Commits
+from reshuffle._marks import Mark, Tally, miscounted
+from reshuffle._position import Position, Saved, Span
+from reshuffle.errors import EpochRepeated, PositionUnknown
+
+PEEK_BATCHES = 3
+
+
+@dataclass(eq=False)
+class Pass:
+    """The batches from `start` to the end of `epoch`, which is a later one if owed batches lead it.
+
+    Every iterator begins at `start`, until one of them has handed out the last batch.
+    """
+
+    start: Position
+    epoch: int
+    is_named: bool = False
+    """Whether the program has asked for it with `set_epoch`."""
+    tallies: list[Tally] = field(default_factory=list)
+    is_read_through: bool = False
+    may_be_a_look: bool = False
+    """Whether it is so short a rest that a look at the first batches reads it through."""
+    is_ended: bool = False
+    """Whether `end_epoch` has been called for it."""
+
+    @property
+    def furthest(self) -> Tally:
+        return max(self.tallies, key=lambda it: it.attempts, default=Tally())
+
+    def add(self, tally: Tally) -> None:
+        """Forgets finished peeks, of which there may be one for each step."""
+        furthest = self.furthest
+        kept = [it for it in self.tallies if it.is_open or it.attempts > PEEK_BATCHES or it is furthest]
+        self.tallies = [*kept, tally]
+
+    def tally_with(self, count: int, *, ahead: bool) -> Tally | None:
+        if ahead:
+            return self.furthest if self.furthest.count >= count else None
+        return next((it for it in reversed(self.tallies) if it.count == count), None)
+
+
+class Course:
+    """Follows one loader's passes and commits.
+
+    A thread may read while another commits, and a signal handler may save at any moment. So there is no lock,
+    and `saved` changes nothing. `set_epoch` only rebinds fields, so that it can be tried on a shallow copy.
+    """
+
+    def __init__(self, job: str) -> None:
+        self.is_led = False
+        """Whether a framework names every epoch, so that no pass follows another by itself."""
+        self.is_told = False
+        """Whether commits account for the batches that are handed out."""
+        self._job = job
+        self.commits = Commits(self._edge(0))
+        self.current = Pass(self._edge(0), 0)
+        self._previous: Pass | None = None
+        self._loaded: Saved | None = None
+        # Where the loaded state's first pass begins.
+        self._loaded_start = self._edge(0)
+        self._loop_epoch = 0
+        self._read_epoch = -1
+        self._has_left = self._awaits_loop = self._has_handed_out = False
+        self._counted: Tally | None = None
+
+    @property
+    def position(self) -> Position:
+        return self.commits.position
+
+    @property
+    def start(self) -> Position:
+        return self.current.start
+
+    @property
+    def epoch(self) -> int:
+        return self.current.epoch
+
+    @property
+    def is_read_through(self) -> bool:
+        return self.current.is_read_through
+
+    @property
+    def is_new(self) -> bool:
+        """Whether it stands at epoch 0 only because nobody has said anything else."""
+        return not (self.current.is_named or self._loaded or self._previous or self.current.furthest.attempts)
+
+    @property
+    def resumes_from(self) -> Position | None:
+        """The loaded position, until training has gone on from it."""
+        is_untouched = not (self.commits.latest or self._previous or self._is_finished())
+        return self._loaded_start if self._loaded and is_untouched else None
+
+    def commit(self, mark: Mark) -> None:
+        self.commits.add(mark)
+        self.is_told = True
+
+    def mark_of(self, count: int, *, ahead: bool) -> Mark:
+        """The mark after so many batches of the loop's pass. A wrapper may have begun the next already."""
+        current, latest = self.current, self.commits.latest
+        tally = current.tally_with(count, ahead=ahead)
+        earlier = self._previous and self._previous.tally_with(count, ahead=ahead)
+        if earlier and (latest is None or earlier.mark(count) > latest):
+            if tally and ahead and not current.is_named:
+                raise PositionUnknown(
+                    f"commit({count}, ahead=True) could mean this pass or the last, which still owes that "
+                    "batch. Call loader.set_epoch(epoch) before each pass, or commit marks"
+                )
+            tally = tally or earlier
+        if tally is None:
+            raise miscounted(count, current.furthest.count)
+        mark = tally.mark(count)
+        if mark == latest and self._counted not in (None, tally):
+            raise EpochRepeated(
+                f"a new iterator has handed out batch {count} of epoch {mark.epoch} again, after its commit. "
+                "To fix it, keep one iterator for the whole pass"
+            )
+        self._counted = tally
+        return mark
+
+    def end_epoch(self) -> None:
+        """Commits all of the pass that the loop has been in. A look at the one after it does not count."""
+        ending, previous = self.current, self._previous
+        has_begun = ending.is_read_through or ending.furthest.attempts > PEEK_BATCHES or self._has_commit()
+        if previous and not previous.is_ended and not has_begun:
+            ending = previous
+        if spans := ending.furthest.spans:
+            ending.is_ended = True
+            self.commits.add(self.mark(spans[-1], len(spans[-1])))
+        elif (start := self.resumes_from) and (start.is_mid_epoch or start.next_epoch <= self._read_epoch):
+            self.load(Saved(Position.edge(self._job, start.epoch, is_over=True)))
+        self._has_handed_out = False
+
+    def mark(self, span: Span, batches: int) -> Mark:
+        return Mark(span.epoch, batches, span, self.commits.issuer)
+
+    def next_epoch(self) -> int:
+        """A program that asks is taken to start its loop there."""
+        self._awaits_loop = False
+        return self.epoch + self._is_finished()
+
+    def set_epoch(self, epoch: int) -> None:
+        current, start = self.current, self.resumes_from
+        self._awaits_loop = False
+        if epoch == current.epoch + 1 and current.is_read_through:
+            self._move_on(is_named=True)
+        elif start and start.epoch <= epoch <= max(start.next_epoch, self._loop_epoch, self._read_epoch + 1):
+            is_past = start.is_over and epoch > start.epoch
+            self.current = Pass(self._edge(start.next_epoch) if is_past else start, epoch, is_named=True)
+        elif epoch != current.epoch:
+            self._jump(Pass(self._edge(epoch), epoch, is_named=True), self._edge(epoch))
+        elif self._is_finished():
+            # This pass may only evaluate, so the position stays until it has a commit.
+            self.commits = Commits(self.position, self.commits.step_batches)
+            self._loaded, self.current = None, Pass(self._edge(epoch), epoch, is_named=True)
+            self._previous = current
+        elif self._has_commit():
+            self._jump(Pass(current.start, epoch, is_named=True), current.start)
+        else:
+            self.current = Pass(current.start, epoch, is_named=True)
+        self._loop_epoch = epoch
+
+    def open_pass(self) -> Pass:
+        """The pass that a new iterator reads."""
+        if self._is_finished():
+            self._move_on(is_named=False)
+        return self.current
+
+    def check_pass_is_known(self) -> None:
+        """Raises if the program could mean either of two passes."""
+        if self.is_led:
+            return
+        if self.current.may_be_a_look:
+            raise PositionUnknown(
+                f"the few batches that the resume had left of epoch {self.epoch} were read, and none was "
+                "committed. If that was only a look, use loader.peek(n) for it. If they are in training, "
+                "call loader.set_epoch(epoch) before each pass"
+            )
+        if self._awaits_loop:
+            raise PositionUnknown(
+                f"epoch {self._read_epoch} was read to its end, but its last batches were not committed. "
+                "Start the loop at loader.next_epoch to give them a pass, or call loader.set_epoch(epoch) "
+                "before each pass. If the loop drops them on purpose, call loader.end_epoch() before saving"
+            )
+
+    def start_of(self, epoch: int) -> Position:
+        """Where the current pass enters this epoch."""
+        return self.start if epoch == self.start.epoch else self._entry(epoch)
+
+    def begin_at(self, start: Position) -> None:
+        """Moves the start of the current pass, since the dataset has resumed from a state of its own."""
+        self.current.start = start
+        self.commits = Commits(start, self.commits.step_batches)
+
+    def hand_out(self, tally: Tally, mark: Mark, *, is_marked: bool, has_failed: bool) -> None:
+        current = self.current
+        tally.add(mark, has_failed=has_failed)
+        self._has_handed_out = True
+        # Marks run on across passes, so their loop need not know where one ends.
+        if is_marked or mark.epoch <= self._read_epoch:
+            self._has_left = False
+        if mark.is_last and mark.epoch == current.epoch:
+            is_short_rest = tally.attempts <= PEEK_BATCHES and current.start.is_mid_epoch
+            current.may_be_a_look = is_short_rest and not is_marked
+            current.is_read_through, self._read_epoch = True, mark.epoch
+
+    def run_out(self, ended: Pass) -> None:
+        ended.is_read_through = True
+        self._has_left |= ended is self.current and not self.is_led
+
+    def saved(self) -> Saved:
+        if self._has_handed_out and not self.is_told and (untold := self._untold()):
+            return untold
+        position, step = self.position, self.commits.step_batches
+        owes_read = self._read_epoch >= position.next_epoch
+        return Saved(
+            position,
+            loop_epoch=self._loop_epoch if self._loop_epoch > position.next_epoch else 0,
+            read_epoch=self._read_epoch if owes_read else None,
+            has_left=owes_read and self._has_left and self._loop_epoch <= self._read_epoch,
+            step_batches=step if step > 1 and position.is_mid_epoch and not self.is_led else 0,
+        )
+
+    def load(self, saved: Saved, start: Position | None = None) -> None:
+        """Resumes at `start`, which lies before the saved position if other ranks are an epoch behind."""
+        start = self._loaded_start = start or saved.position
+        first = self._edge(start.next_epoch) if start.is_over else start
+        self._jump(Pass(first, max(first.epoch, saved.loop_epoch)), saved.position)
+        self._loaded, self._loop_epoch = saved, saved.loop_epoch
+        self._read_epoch = -1 if saved.read_epoch is None else saved.read_epoch
+        self._has_left = self._awaits_loop = saved.has_left
+        self.commits.step_batches = saved.step_batches
+
+    def _untold(self) -> Saved | None:
+        tallies = [it.furthest for it in (self._previous, self.current) if it and it.furthest.count]
+        if not tallies:
+            return None
+        last = tallies[-1].mark(tallies[-1].count)
+        before = [span for it in tallies for span in it.spans if span.epoch == last.epoch - 1]
+        return Saved.of_untold([*before[-1:], last.span], last.batches)
+
+    def _has_commit(self) -> bool:
+        """Whether any batch of the current pass is committed."""
+        return self.commits.latest is not None and self.commits.latest.epoch >= self.start.epoch
+
+    def _is_finished(self) -> bool:
+        current, latest = self.current, self.commits.latest
+        if self.is_led:
+            return False
+        if latest and latest.is_last and latest.epoch == current.epoch:
+            return True
+        return current.is_read_through and (self._has_commit() or not current.may_be_a_look)
+
+    def _move_on(self, *, is_named: bool) -> None:
+        """Goes to the next epoch. What is not committed stays owed."""
+        epoch = self.epoch + 1
+        self._previous, self.current = self.current, Pass(self._entry(epoch), epoch, is_named)
+
+    def _jump(self, to: Pass, position: Position) -> None:
+        self._has_handed_out = self._has_left = False
+        self.commits = Commits(position, self.commits.step_batches)
+        self.current, self._previous, self._loaded, self._read_epoch = to, None, None, -1
+
+    def _entry(self, epoch: int) -> Position:
+        loaded = self._loaded
+        return loaded.position if loaded and loaded.position.epoch == epoch else self._edge(epoch)
+
+    def _edge(self, epoch: int) -> Position:
+        return Position.edge(self._job, epoch)

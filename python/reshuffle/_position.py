@@ -1,0 +1,154 @@
+"""A place in a job's order of samples, and the state in which a loader saves it. Imports no framework."""
+
+import json
+from collections.abc import Mapping, Sequence
+from dataclasses import asdict, dataclass, fields, replace
+from typing import Any
+
+from reshuffle._checkpoint import MAX_COUNT
+from reshuffle.errors import PositionUnknown
+
+
+@dataclass(frozen=True)
+class Position:
+    """A place between two batches. It is flat and always has every field, as sharded checkpoints need."""
+
+    epoch: int
+    is_over: bool = False
+    dataset: str = ""
+    """The dataset's state in JSON. At either end of an epoch it has only the job, or is empty."""
+    turn: int = 0
+    """How many batches a replica on several machines has trained on beyond the dataset's state."""
+    layout: str = ""
+    """The batch size and the machines, which fix what those batches are."""
+
+    @classmethod
+    def edge(cls, job: str, epoch: int, *, is_over: bool = False) -> "Position":
+        """The start of an epoch, or its end."""
+        return cls(epoch, is_over, json.dumps({"job": job}))
+
+    @property
+    def dataset_state(self) -> dict[str, Any]:
+        return dict(json.loads(self.dataset or "{}"))
+
+    @property
+    def is_mid_epoch(self) -> bool:
+        return "epoch" in self.dataset_state
+
+    @property
+    def next_epoch(self) -> int:
+        """The epoch of the batch that follows."""
+        return self.epoch + self.is_over
+
+    def at_sample(self, count: int) -> "Position":
+        """The place after so many of the rank's samples, in the slice that this mid-epoch place is in."""
+        state = self.dataset_state | {"start": count, "trained": count}
+        return Position(self.epoch, False, json.dumps(state))
+
+    def with_nothing_left(self) -> "Position":
+        """The end of that slice. A rank that resumes from there still asks its worker for the epoch."""
+        return Position(self.epoch, False, json.dumps(self.dataset_state | {"trained": MAX_COUNT}))
+
+
+@dataclass(frozen=True)
+class Span:
+    """The batches that a pass has of one epoch: all of them, or those that a resume has left."""
+
+    dataset: str
+    """The dataset's state before the first, in JSON."""
+    first_turn: int
+    batches: int
+    batch_size: int
+    machines: int
+    """How many machines take turns to give the replica a batch."""
+    layout: str
+    epoch: int
+
+    def __len__(self) -> int:
+        return self.batches
+
+    def position_after(self, batches: int) -> Position:
+        origin = Position(self.epoch, False, self.dataset)
+        state = origin.dataset_state
+        if batches == self.batches:
+            return Position.edge(state["job"], self.epoch, is_over=True)
+        # The dataset's state has one count for all machines, so it covers whole rounds of turns.
+        rounds, turn = divmod(self.first_turn + batches, self.machines)
+        samples = state["start"] + rounds * self.batch_size
+        if not (turn or samples or state["checkpoint"]):
+            return Position.edge(state["job"], self.epoch)
+        return replace(origin.at_sample(samples), turn=turn, layout=self.layout if turn else "")
+
+
+@dataclass(frozen=True)
+class Saved:
+    """A loader's state: a position, and notes that travel inside its `dataset` field."""
+
+    position: Position
+    loop_epoch: int = 0
+    """The epoch that the loop had named, if batches of an earlier one are owed."""
+    read_epoch: int | None = None
+    """The last epoch of which every batch had been handed out, if some of those are owed."""
+    has_left: bool = False
+    """Whether the loop may have counted that epoch as done."""
+    step_batches: int = 0
+    """How many batches a commit covers, if the loop accumulates."""
+    untold: dict[str, Any] | None = None
+    """What had been handed out, if nothing was committed. The position then means nothing."""
+    ranks: list[dict[str, Any]] | None = None
+    """Each position with the ranks that it is of, unless one position serves for all."""
+
+    @classmethod
+    def parse(cls, state: Mapping[str, Any]) -> "Saved":
+        position = Position(**state)
+        inner = position.dataset_state
+        inner.pop("at_step", None)  # a note of 0.2.0
+        notes = {it.name: inner.pop(it.name) for it in fields(cls) if it.name in inner}
+        return cls(replace(position, dataset=json.dumps(inner) if inner else ""), **notes)
+
+    def as_dict(self) -> dict[str, Any]:
+        values = ((it, getattr(self, it.name)) for it in fields(self) if it.name != "position")
+        notes = {it.name: value for it, value in values if value != it.default}
+        inner = json.dumps(self.position.dataset_state | notes) if notes else self.position.dataset
+        return asdict(replace(self.position, dataset=inner))
+
+    @classmethod
+    def of_untold(cls, spans: Sequence[Span], batches: int) -> "Saved":
+        """The state of a loader that has handed out so many batches of the last span, with no commit."""
+        return cls(spans[-1].position_after(0), untold={"batches": batches, "spans": [*map(asdict, spans)]})
+
+    def told(self, untrained: int) -> "Saved":
+        """The state in which all that was handed out is committed, but for the last `untrained` batches."""
+        assert self.untold, "a committed state needs no telling"
+        spans = [Span(**it) for it in self.untold["spans"]]
+        known = sum(map(len, spans[:-1])) + self.untold["batches"]
+        if not 0 <= untrained <= known:
+            raise ValueError(f"untrained must be from 0 to {known} for this state, not {untrained}")
+        read_epoch = spans[-1].epoch - (self.untold["batches"] < len(spans[-1]))
+        trained = known - untrained
+        while trained > len(spans[0]):
+            trained -= len(spans.pop(0))
+        return Saved(spans[0].position_after(trained), read_epoch=read_epoch)
+
+    def by_rank(self) -> dict[str, Position]:
+        return {rank: Position(**it["position"]) for it in self.ranks or () for rank in it["of"]}
+
+    def with_ranks(self, positions: Mapping[str, Position]) -> "Saved":
+        """The state that serves just these ranks, each from its own position."""
+        ranks: dict[Position, list[str]] = {}
+        for rank in sorted(positions):
+            ranks.setdefault(positions[rank], []).append(rank)
+        first = min(ranks, key=lambda it: it.next_epoch)
+        notes = [{"position": asdict(position), "of": names} for position, names in ranks.items()]
+        return replace(self, position=first, ranks=notes)
+
+    def position_of(self, rank: str) -> Position:
+        if self.ranks is None:
+            return self.position
+        if (position := self.by_rank().get(rank)) is None:
+            raise PositionUnknown(
+                f"this state has the position of rank {self.ranks[0]['of'][0]} but not of rank {rank}, and "
+                "ranks that commit marks may stand at different batches. Load each rank's own state, on the "
+                "same machines and ranks. To save one state for all, first call loader.gather() on every rank"
+            )
+        return position
