@@ -47,6 +47,7 @@ def train(config):
             loss.backward()
             optimizer.step()
             optimizer.zero_grad()
+            loader.commit(step)  # reshuffle
             if step % SAVE_EVERY_STEPS == 0:
                 report({"epoch": epoch, "loss": loss.item()}, parts)
 

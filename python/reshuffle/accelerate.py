@@ -1,42 +1,44 @@
 """Training with Accelerate: see docs/accelerate.md. Needs the `accelerate` extra."""
 
 import weakref
-from collections.abc import Generator, Iterator, Mapping
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
 import torch
-from accelerate import Accelerator, DistributedType
-from accelerate.data_loader import DataLoaderStateMixin
-from accelerate.utils import recursively_apply, send_to_device
+from accelerate import Accelerator
+from accelerate.utils import recursively_apply
 from torch.utils.data import DataLoader
 
+from reshuffle._accelerate_loader import PreparedLoader, Slots, announced, on_device
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._failures import Batches
-from reshuffle.torch._loader import callers
-from reshuffle.torch._variables import variables_of
 
 __all__ = ["data_parallel_rank", "gather_uneven", "prepare", "prepare_validation"]
-
-# These may change the weights with no step of a PyTorch optimizer.
-OWN_OPTIMIZERS = (DistributedType.DEEPSPEED, DistributedType.MEGATRON_LM)
 
 # Known once a loader has been prepared.
 _data_parallel_ranks: weakref.WeakKeyDictionary[Accelerator, int] = weakref.WeakKeyDictionary()
 
 
-def prepare(accelerator: Accelerator, loader: DataLoader[Any]) -> EpochLoader:
+def prepare(
+    accelerator: Accelerator,
+    loader: DataLoader[Any],
+    *,
+    name: str | None = None,
+    untrained: int | None = None,
+) -> EpochLoader:
     """What `accelerator.prepare(loader)` is to other datasets. A collective call.
 
-    Batches arrive on the device, gradients are synchronised at the end of each epoch, and `save_state` and
-    `load_state` include the position.
+    Batches arrive on the device, gradients are synchronised at the end of each epoch, the prepared
+    optimizers' step commits, and `save_state` and `load_state` include the position.
 
     Args:
         loader: Of a `reshuffle.torch.Dataset`, with a `batch_size`, and no sampler or `shuffle`.
+        name: Its name in the checkpoints, by default its job. It replaces an earlier loader of that name.
+        untrained: For a checkpoint that has no position. See `EpochLoader.load_state_dict`.
     """
-    prepared = _PreparedLoader(loader, accelerator)
-    prepared.replace_failed_tries()
-    accelerator.register_for_checkpointing(prepared)
+    dp_rank, slots = data_parallel_rank(accelerator), Slots.of(accelerator)
+    prepared = PreparedLoader(loader, slots, dp_rank, untrained)
+    slots.loaders[prepared._job if name is None else name] = prepared
     return prepared
 
 
@@ -82,107 +84,11 @@ def data_parallel_rank(accelerator: Accelerator) -> int:
     return _data_parallel_ranks[accelerator]
 
 
-class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
-    """Tells Accelerate which batch is the last. Each iterator has its own, so that a peek changes none."""
-
-    # Keeps the mixin from counting padding that `gather_for_metrics` would cut off: there is none.
-    _drop_last = True
-
-    def __init__(self, accelerator: Accelerator) -> None:
-        self.gradient_state = accelerator.gradient_state
-
-
-def _on_device(accelerator: Accelerator, batches: Iterator[Any], length: int) -> Generator[Any, None, None]:
-    state = _PassState(accelerator)
-    try:
-        for number, batch in enumerate(batches, 1):
-            # Accelerate asks the iterator that began last, which may be a peek's that is still open.
-            state.end()
-            state.begin()
-            state.end_of_dataloader = number == length
-            if accelerator.device_placement:
-                batch = send_to_device(batch, accelerator.device, accelerator.non_blocking)
-            yield batch
-    finally:
-        state.end()
-
-
-def _current_try() -> tuple[object, object]:
-    """A token of the running call of `find_executable_batch_size`, and the size that it tries, if any."""
-    for frame in callers():
-        if frame.f_globals.get("__name__") == "accelerate.utils.memory":
-            # To keep the frame itself would keep the call's arguments.
-            call = frame.f_locals.setdefault("_reshuffle_call", object())
-            return call, variables_of(frame).get("batch_size")
-    return None, None
-
-
-class _MarkedList(list[Any]):
-    def __init__(self, items: list[Any]) -> None:
-        super().__init__(items)
-        self.mark = object()
-
-
-def _until_free_memory(accelerator: Accelerator) -> object:
-    """A token that `free_memory` changes. That makes a new list of stock loaders, which we must not keep."""
-    if not isinstance(accelerator._dataloaders, _MarkedList):
-        accelerator._dataloaders = _MarkedList(accelerator._dataloaders)
-    return accelerator._dataloaders.mark
-
-
-class _PreparedLoader(EpochLoader):
-    def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
-        super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
-        self._accelerator = accelerator
-        self._call, self._tried_size = _current_try()
-        self._memory = self._call and _until_free_memory(accelerator)
-        # The loaders of failed tries, with the index that each had, in the order in which they were dropped.
-        self._replaced: list[tuple[int, _PreparedLoader]] = []
-
-    def replace_failed_tries(self) -> None:
-        """`free_memory` keeps what is registered, and a checkpoint loads only into as many objects."""
-        registered = self._accelerator._custom_objects
-        for it in list(registered):
-            if isinstance(it, _PreparedLoader):
-                self._replaced, it._replaced = it._replaced + self._replaced, []
-                if self._is_retry_of(it):
-                    self._replaced.append((index := registered.index(it), it))
-                    del registered[index]
-        if self._replaced:
-            self._accelerator.register_load_state_pre_hook(self._make_room)
-
-    def _is_retry_of(self, other: "_PreparedLoader") -> bool:
-        """Within one call only a failure leads to another size. Another call's loader may be in use."""
-        is_same_search = other._call is self._call and other._job == self._job
-        return is_same_search and other._tried_size != self._tried_size and other._memory is not self._memory
-
-    def _make_room(self, _models: object, folder: str) -> None:
-        """A checkpoint of 0.1.0 has a state for each try."""
-        registered = self._accelerator._custom_objects
-        saved = len(list(Path(folder).glob("custom_checkpoint_*.pkl")))
-        while self._replaced and len(registered) < saved:
-            registered.insert(*self._replaced.pop())
-
-    def _rest_of_epoch(self) -> Iterator[Any]:
-        accelerator = self._accelerator
-        steps_by_itself = accelerator.distributed_type in OWN_OPTIMIZERS or accelerator.has_lomo_optimizer
-        if accelerator._optimizers and not steps_by_itself:
-            self._readers.expect_steps()
-        yield from _on_device(accelerator, super()._rest_of_epoch(), len(self._open().turns))
-
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        super().load_state_dict(state)
-        # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
-        self._accelerator.step -= self._accumulating()
-
-    def _accumulating(self) -> int:
-        return int(self._accelerator.step % self._accelerator.gradient_accumulation_steps)
-
-
 class _PreparedValidationLoader(ValidationLoader):
     def __init__(self, loader: DataLoader[Any], accelerator: Accelerator) -> None:
         super().__init__(loader, dp_rank=data_parallel_rank(accelerator))
         self._accelerator = accelerator
 
     def __iter__(self) -> Iterator[Any]:
-        return Batches(_on_device(self._accelerator, self._attempts(), len(self)))
+        batches, length = on_device(self._accelerator, self._attempts()), len(self)
+        return Batches(announced(self._accelerator, batches, lambda number: number == length))

@@ -10,7 +10,6 @@ import ray.train.torch
 
 from reshuffle._launch import MachineLaunch
 from reshuffle._worker import SOCKET_VARIABLE
-from reshuffle.torch._source import main_files, use_files
 
 __all__ = ["TorchConfig"]
 
@@ -34,8 +33,6 @@ class TorchConfig(ray.train.torch.TorchConfig):
     def __post_init__(self) -> None:
         if isinstance(self.flags, str):
             raise TypeError(f"flags is a list, such as {self.flags.split()}")
-        # Ray sends the train function without its source, which an `EpochLoader` consults.
-        self._files = main_files()
 
     @property
     def backend_cls(self) -> type:
@@ -47,7 +44,6 @@ class _Backend(ray.train.torch.TorchConfig().backend_cls):  # type: ignore[misc]
 
     def on_start(self, worker_group: Any, config: TorchConfig) -> None:
         super().on_start(worker_group, config)
-        worker_group.execute(use_files, config._files)
         places = worker_group.execute(_place)
         ranks_by_machine: dict[str, list[int]] = {}
         for rank, (machine, _) in enumerate(places):

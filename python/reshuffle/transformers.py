@@ -4,6 +4,7 @@ import json
 import math
 import os
 import re
+import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,11 +18,13 @@ from torch.utils.data import DataLoader
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
+from transformers.trainer_utils import has_length
 
 from reshuffle import StateMismatch
+from reshuffle._marks import Staged
+from reshuffle._trainer_steps import Steps
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
-from reshuffle.torch._loader import is_called_from, is_read_by
 
 __all__ = ["Trainer", "last_checkpoint"]
 
@@ -65,11 +68,6 @@ def _has_the_default_causal_loss(model: Any) -> bool:
     model = model.get_base_model() if hasattr(model, "get_base_model") else model
     is_causal = type(model).__name__ in MODEL_FOR_CAUSAL_LM_MAPPING_NAMES.values()
     return is_causal and getattr(model, "loss_type", None) is None
-
-
-def _is_read_by_the_loop() -> bool:
-    """Also where a subclass fetches a step's batches itself."""
-    return is_read_by("transformers.") or is_called_from("get_batch_samples")
 
 
 def _rows(batch: Any) -> int | None:
@@ -127,22 +125,19 @@ class _Losses:
 class ReshufflePosition(TrainerCallback, ExportableState):
     """Puts the loader's position into each checkpoint's trainer_state.json, under this class's name."""
 
-    _loader: EpochLoader | None = None
-
-    def on_train_begin(self, *_: Any, **objects: Any) -> None:
-        self._loader = objects["train_dataloader"]
+    steps: Steps | None = None
 
     def on_train_end(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
-        # Nobody has asked for a state yet, so a subclass's wrapper must not get the chance to refuse.
-        if isinstance(self._loader, EpochLoader):
+        with warnings.catch_warnings():  # nobody has asked for a state yet
+            warnings.simplefilter("ignore")
             self.write_to(state)
 
     def write_to(self, state: TrainerState) -> None:
-        if hasattr(self._loader, "state_dict"):
+        if self.steps:
             cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
 
     def state(self) -> dict[str, Any]:
-        return {"args": {}, "attributes": {}, "loader": self._loader and self._loader.state_dict()}
+        return {"args": {}, "attributes": {}, "loader": self.steps and self.steps.loader_state()}
 
 
 class Trainer(transformers.Trainer):
@@ -155,15 +150,24 @@ class Trainer(transformers.Trainer):
 
     _resumed: TrainerState | None = None
     _start = _Start(0, 0)
-    _training_loader: EpochLoader | None = None
+    _untrained: int | None = None
+    _latest_loader: EpochLoader | None = None
+    _steps: Steps | None = None  # while it trains
     _losses: _Losses | None = None
     _evaluated: _CountedBatches
     _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
     _loss_shifts_labels = False
     _validation_loader: tuple[object, ValidationLoader] | None = None
 
-    def train(self, resume_from_checkpoint: str | bool | None = None, *args: Any, **options: Any) -> Any:
-        checkpoint = resume_from_checkpoint
+    def train(
+        self,
+        resume_from_checkpoint: str | bool | None = None,
+        *args: Any,
+        untrained: int | None = None,
+        **options: Any,
+    ) -> Any:
+        """`untrained` is for a checkpoint that has no position. See `EpochLoader.load_state_dict`."""
+        checkpoint, self._untrained = resume_from_checkpoint, untrained
         if checkpoint is True:
             checkpoint = last_checkpoint(str(self.args.output_dir))
             if checkpoint is None:
@@ -183,22 +187,33 @@ class Trainer(transformers.Trainer):
         super().save_state()
 
     def _inner_training_loop(self, *args: Any, **options: Any) -> Any:
+        self._latest_loader = None
         try:
             return super()._inner_training_loop(*args, **options)
         finally:
-            self._training_loader = None
+            self.remove_callback(Steps)
+            self._steps = self._latest_loader = None
 
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
+        for callback in self.callback_handler.callbacks:
+            if isinstance(callback, ReshufflePosition):
+                callback.steps = self._steps
         # Wait for the epoch on every rank, so that a callback may peek on one.
-        if self._training_loader:
-            self._training_loader.next_pass_length()
+        if self._steps:
+            self.callback_handler.callbacks.insert(0, self._steps)
+            self._steps.loader.next_pass_length()
         return prepared
+
+    def _run_epoch(self, model: Any, epoch: int, train_dataloader: Any, *args: Any, **options: Any) -> Any:
+        if self._steps:
+            train_dataloader = self._steps.begin_epoch(epoch, train_dataloader)
+        return super()._run_epoch(model, epoch, train_dataloader, *args, **options)  # type: ignore[no-untyped-call]
 
     def get_train_dataloader(self) -> Any:
         # A second loader would take the dataset away from the one that is being trained on.
-        if self._training_loader:
-            return self._training_loader
+        if self._steps:
+            return self._steps.loader
         if (strategy := self.args.train_sampling_strategy) not in ("random", "sequential"):
             raise ValueError(f"reshuffle sets the order of the samples, so it cannot be {strategy!r}")
         dp_rank = data_parallel_rank(self.accelerator)
@@ -209,7 +224,8 @@ class Trainer(transformers.Trainer):
             drop_last=self.args.dataloader_drop_last,
             **{name: getattr(stock, name) for name in LOADER_OPTIONS},
         )
-        return EpochLoader(loader, dp_rank=dp_rank)
+        self._latest_loader = EpochLoader(loader, dp_rank=dp_rank)
+        return self._latest_loader
 
     def _get_dataloader(
         self, dataset: Any, description: str, batch_size: int, *args: Any, **options: Any
@@ -288,7 +304,7 @@ class Trainer(transformers.Trainer):
         """Counts every rank's samples, since our dataset has only this one's."""
         if isinstance(dataloader, ValidationLoader | _CountedBatches):
             return dataloader.split_samples
-        if not isinstance(dataloader, EpochLoader):
+        if not isinstance(dataloader, EpochLoader | Staged):
             return super().num_examples(dataloader)
         total_batch_size = self.get_total_train_batch_size(self.args) // self.args.gradient_accumulation_steps
         return len(dataloader) * total_batch_size
@@ -302,10 +318,15 @@ class Trainer(transformers.Trainer):
         values = super().set_initial_training_values(args, dataloader)
         epochs, epoch_steps, *unchanged, max_steps = values
         self._start = _Start(0, 0)
-        if isinstance(dataloader, EpochLoader):
-            self._training_loader = dataloader
-            dataloader._follow(lambda: self.state.global_step, _is_read_by_the_loop)
-            dataloader.set_epoch(0)
+        # A wrapper may pass on our loader's methods, or hide the one that `get_train_dataloader` made.
+        owner = getattr(getattr(dataloader, "state_dict", None), "__self__", None)
+        loader = owner if isinstance(owner, EpochLoader) else self._latest_loader
+        if loader is None:
+            raise TypeError(
+                "get_train_dataloader() must return an EpochLoader, or super().get_train_dataloader(). To "
+                "wrap either, return loader.through(one_for_one(Wrapper))"
+            )
+        self._steps = Steps(loader, dataloader, lambda: self.current_gradient_accumulation_steps)
         if self._resumed is None:
             return values
         saved = cast(dict[str, Any], self._resumed.stateful_callbacks).get(ReshufflePosition.__name__)
@@ -314,13 +335,10 @@ class Trainer(transformers.Trainer):
                 "this checkpoint was not saved by reshuffle's Trainer, so it has no position in the data; "
                 "load its weights with from_pretrained() instead"
             )
-        dataloader.load_state_dict(saved["loader"])
-        epoch, accumulation = dataloader.next_epoch, args.gradient_accumulation_steps
-        rest = dataloader.next_pass_length() if epoch == saved["loader"]["epoch"] else len(dataloader)
-        # The stock loop would take an epoch with no batch left for an empty dataset, and stop.
-        if rest == 0:
-            epoch, rest = epoch + 1, len(dataloader)
-            dataloader.set_epoch(epoch)
+        epoch, rest = self._steps.resume(saved["loader"], self._untrained)
+        self._start, accumulation = _Start(epoch, 0), args.gradient_accumulation_steps
+        if not has_length(dataloader):
+            return epoch if self._resumed.global_step >= max_steps else epochs, *values[1:]
         # Skip whole steps only, so that the Trainer's steps keep their full number of batches.
         self._start = _Start(epoch, (len(dataloader) - rest) // accumulation * accumulation)
         steps_at_epoch_end = self._resumed.global_step + math.ceil(rest / accumulation)

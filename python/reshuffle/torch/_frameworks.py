@@ -1,7 +1,9 @@
 """Which training framework is reading the dataset, and what its user must change."""
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
+
+from reshuffle._position import Position
 
 
 @dataclass(frozen=True)
@@ -47,3 +49,8 @@ def framework_of(modules: Collection[str]) -> Framework:
         ):
             return framework
     return PLAIN_PYTORCH
+
+
+def is_loader_state(state: object) -> bool:
+    """Whether a part of a framework's checkpoint is the state of an `EpochLoader`."""
+    return isinstance(state, dict) and state.keys() == {it.name for it in fields(Position)}

@@ -1,0 +1,296 @@
+"""The loader that `reshuffle.accelerate.prepare` returns, and its place in the accelerator's checkpoints."""
+
+from collections.abc import Callable, Generator, Iterator, Mapping
+from contextlib import closing
+from functools import wraps
+from pathlib import Path
+from types import MethodType
+from typing import Any
+
+from accelerate import Accelerator, DistributedType
+from accelerate.data_loader import DataLoaderStateMixin
+from accelerate.utils import load, send_to_device
+from torch.utils.data import DataLoader
+
+from reshuffle import Error, StateMismatch
+from reshuffle._course import PEEK_BATCHES
+from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
+from reshuffle._position import Position, Saved, Span
+from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, has_gradients
+from reshuffle.torch._frameworks import is_loader_state
+
+
+class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
+    # Keeps the mixin from counting padding that `gather_for_metrics` would cut off: there is none.
+    _drop_last = True
+
+
+def announced(
+    accelerator: Accelerator, batches: Iterator[Any], is_last: Callable[[int], bool]
+) -> Generator[Any, None, None]:
+    """Tells Accelerate which batch is the last. Each iterator has its own state, so a peek changes none."""
+    state = _PassState()
+    state.gradient_state = accelerator.gradient_state
+    try:
+        for number, batch in enumerate(batches, 1):
+            # Accelerate asks the iterator that began last, which may be a peek's that is still open.
+            state.end()
+            state.begin()
+            state.end_of_dataloader = is_last(number)
+            yield batch
+    finally:
+        state.end()
+
+
+def on_device(accelerator: Accelerator, batches: Iterator[Any]) -> Generator[Any, None, None]:
+    for batch in batches:
+        if accelerator.device_placement:
+            batch = send_to_device(batch, accelerator.device, accelerator.non_blocking)
+        yield batch
+
+
+def _call_after(owner: Any, name: str, then: Callable[[Any], None]) -> None:
+    """Wraps a method of one object. It stays a bound method, as schedulers and pickle need."""
+    own = vars(owner).get(name)
+
+    @wraps(getattr(owner, name))
+    def method(self: Any, *arguments: Any, **options: Any) -> Any:
+        result = (own or MethodType(getattr(type(self), name), self))(*arguments, **options)
+        then(self)
+        return result
+
+    setattr(owner, name, MethodType(method, owner))
+
+
+class Slots:
+    """The one object that an accelerator saves for all of our loaders. It tells them of its steps too."""
+
+    def __init__(self, accelerator: Accelerator) -> None:
+        self.accelerator = accelerator
+        self.loaders: dict[str, PreparedLoader] = {}
+        # While a checkpoint of 0.1.0 or 0.2.0 loads, its states. It has a file for each loader.
+        self._unnamed: list[dict[str, Any]] = []
+        accelerator.register_for_checkpointing(self)
+        accelerator.register_load_state_pre_hook(self._before_load)
+        _call_after(accelerator, "backward", self._on_backward)
+
+    @classmethod
+    def of(cls, accelerator: Accelerator) -> "Slots":
+        return next((it for it in accelerator._custom_objects if isinstance(it, cls)), None) or cls(
+            accelerator
+        )
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"reshuffle": {name: loader.state_dict() for name, loader in self.loaders.items()}}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._register_at([self.accelerator._custom_objects.index(self)])
+        states = (
+            self._name(self._unnamed or [state]) if is_loader_state(state) else state.get("reshuffle", {})
+        )
+        if states.keys() != self.loaders.keys():
+            raise StateMismatch(
+                f"the checkpoint has the loaders {sorted(states)}, but {sorted(self.loaders)} are prepared. "
+                "Prepare the same ones before load_state(). A loader's name is its job, unless you give one"
+            )
+        for name, loader in self.loaders.items():
+            loader.load_state_dict(states[name])
+
+    def watch_optimizers(self) -> None:
+        for optimizer in self.accelerator._optimizers:
+            if vars(optimizer).get("_reshuffle_slots") != id(self):
+                optimizer._reshuffle_slots = id(self)
+                _call_after(optimizer, "step", self._on_step)
+
+    def _on_backward(self, accelerator: Accelerator) -> None:
+        self.watch_optimizers()
+        for loader in self.loaders.values():
+            loader.on_backward()
+        if accelerator.distributed_type == DistributedType.DEEPSPEED:  # which steps within `backward`
+            for optimizer in accelerator._optimizers:
+                self._on_step(optimizer)
+
+    def _on_step(self, optimizer: Any) -> None:
+        if self.accelerator.sync_gradients:
+            for loader in self.loaders.values():
+                loader.on_step(optimizer)
+
+    def _before_load(self, _models: object, folder: str) -> None:
+        """Accelerate loads a checkpoint only into as many objects as it has files."""
+        self._unnamed, files = [], len(list(Path(folder).glob("custom_checkpoint_*.pkl")))
+        if files != len(self.accelerator._custom_objects):
+            paths = (Path(folder, f"custom_checkpoint_{index}.pkl") for index in range(files))
+            states = (load(it, map_location="cpu", weights_only=False) for it in paths)
+            if ours := {index: it for index, it in enumerate(states) if is_loader_state(it)}:
+                self._unnamed = list(ours.values())
+                self._register_at(list(ours))
+
+    def _register_at(self, indices: list[int]) -> None:
+        registered = [it for it in self.accelerator._custom_objects if it is not self]
+        for index in indices:
+            registered.insert(index, self)
+        self.accelerator._custom_objects = registered
+
+    def _name(self, states: list[dict[str, Any]]) -> dict[str, Any]:
+        """Gives each job's loaders the last of its states. The earlier ones are those of failed tries."""
+        named, left = {}, list(reversed(states))
+        for name, loader in reversed(self.loaders.items()):
+            jobs = [Position(**it).dataset_state.get("job", loader._job) for it in left]
+            if loader._job in jobs:
+                named[name] = left.pop(jobs.index(loader._job))
+        return named
+
+
+class _PreparedStages(Staged):
+    def __iter__(self) -> Any:
+        batches = super().__iter__()
+        self.loader.stages = self
+        return self.loader.watched(batches, batches.tally)
+
+
+class PreparedLoader(FrameworkLoader):
+    """Commits the batch of the last `accelerator.backward`, once every prepared optimizer has stepped.
+
+    It knows that batch for as long as the loop takes just one between two backward passes.
+    """
+
+    _to_commit = (
+        "call loader.commit(n) after the optimizer's step, in `for n, batch in enumerate(loader, 1)`, with "
+        "ahead=True behind a prefetcher. Only a loop that gives each batch to accelerator.backward() before "
+        "it takes the next, and steps all prepared optimizers together, can do without"
+    )
+    _to_load = "pass prepare(accelerator, loader, untrained=k)"
+
+    def __init__(self, loader: DataLoader[Any], slots: Slots, dp_rank: int, untrained: int | None) -> None:
+        super().__init__(loader, dp_rank, untrained)
+        self._slots, self._accelerator = slots, slots.accelerator
+        self.stages: Staged | None = None
+        """Those through which it was last read."""
+        self._lost_counts, self._has_lost_count = LostCounts(self), False
+        self._has_stepped = False
+        self._forget_batches()
+
+    def _forget_batches(self) -> None:
+        # Training's iterator, and its count and mark at the last backward pass.
+        self._tally: Tally | StagedTally | None = None
+        self._count = 0
+        self._mark: Mark | None = None
+        # Since that pass: the iterators that have handed out batches, and the most that a dropped one had.
+        self._moved: list[Tally | StagedTally] = []
+        self._strays = 0
+        self._stepped: set[int] = set()
+        self._has_gradients = self._is_step_due = False
+
+    def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
+        super().load_state_dict(state, untrained=untrained)
+        self._forget_batches()
+        # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
+        self._accelerator.step -= self._accelerator.step % self._accelerator.gradient_accumulation_steps
+
+    def through(self, *stages: Stage) -> Staged:
+        return _PreparedStages(self, stages)
+
+    def watched(self, batches: Iterator[Any], tally: Tally | StagedTally) -> Generator[Any, None, None]:
+        def is_last(_: int) -> bool:
+            return tally.count > 0 and tally.mark(tally.count).is_last
+
+        self._slots.watch_optimizers()
+        try:
+            with closing(announced(self._accelerator, batches, is_last)) as source:
+                for batch in source:
+                    self._moved = [*(it for it in self._moved if it is not tally), tally]
+                    yield batch
+        except GeneratorExit:
+            if tally is not self._tally and tally in self._moved:
+                self._moved = [it for it in self._moved if it is not tally]
+                self._strays = max(self._strays, tally.count)
+            raise
+
+    def on_backward(self) -> None:
+        if moved := self._unworked():
+            # Of several iterators over one pass, the others are peeks that are still open.
+            tally = self._tally if self._tally in moved else list(moved)[-1]
+            assert tally, "it is one of those that have moved"
+            is_lost = moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1
+            if is_lost and not self._has_lost_count:
+                self._has_lost_count = True
+                self._lost_counts.add()
+            if self._is_step_due and not (self._has_stepped or self._program_commits):
+                self._doubt()
+            self._tally, self._count, self._mark = tally, tally.count, tally.mark(tally.count)
+        elif self._strays:
+            self._mark = None
+        if moved or self._strays:
+            self._stepped, self._has_gradients = set(), True
+            self._is_step_due = self._accelerator.sync_gradients
+        self._moved, self._strays = [], 0
+        self._may_gather, self._program_has_committed_step = True, False
+
+    def on_step(self, optimizer: Any) -> None:
+        self._stepped.add(id(optimizer))
+        is_whole = self._stepped >= set(map(id, self._accelerator._optimizers))
+        self._has_stepped = True
+        if self._has_gradients:
+            self._see_step(self._mark if is_whole and not self._has_lost_count else None)
+            self._has_gradients = not is_whole
+        elif self._unworked() or self._strays:
+            self._see_step(None)
+
+    def _unworked(self) -> dict[Tally | StagedTally, int]:
+        """How many batches each iterator has handed out since the last backward pass, unless before a jump."""
+        counts = {it: it.count - self._count * (it is self._tally) for it in self._moved}
+        issuer = self._course.commits.issuer
+        return {it: count for it, count in counts.items() if count and it.mark(1).issuer == issuer}
+
+    def _may_have_missed_steps(self) -> bool:
+        """Whether batches have gone by that may have been trained on, or passed over, out of sight."""
+        unworked, optimizers = self._unworked(), self._accelerator._optimizers
+        has_run_out = any(
+            isinstance(it, Tally) and not it.is_open and it.mark(it.count).is_last for it in unworked
+        )
+        if has_run_out or max(unworked.values(), default=0) > 1 or self._lost_counts.has():
+            return True
+        if self._has_stepped:
+            return False
+        if not optimizers or self._strays > PEEK_BATCHES:
+            return True
+        # No step has yet shown that the prepared optimizers are what changes the weights.
+        if self._is_step_due:
+            return bool(unworked) or not has_gradients(optimizers)
+        return not self._has_gradients and has_gradients(optimizers)
+
+    def _saved(self) -> Saved:
+        untold = not self._program_commits and self._may_have_missed_steps() and self._course.untold()
+        return untold or super()._saved()
+
+    def end_epoch(self) -> None:
+        super().end_epoch()
+        self._forget_batches()
+
+    def _ranks_may_differ(self) -> bool:
+        return self.stages is not None and not self.stages.has_length
+
+    def _mark_in_hand(self) -> Mark:
+        tally = self.stages.latest_tally if self.stages else None
+        return tally.mark(tally.count) if tally and tally.count else super()._mark_in_hand()
+
+    def _read_pass(self, tally: Tally, is_marked: bool) -> Generator[Any, None, None]:
+        with closing(super()._read_pass(tally, is_marked)) as batches:
+            yield from batches if is_marked and self.stages else self.watched(batches, tally)
+
+    def _attempts(self, span: Span) -> Generator[Any, None, None]:
+        with closing(super()._attempts(span)) as batches:
+            for batch in on_device(self._accelerator, batches):
+                self._check_has_slot()
+                yield batch
+
+    def _open_span(self, epoch: int) -> Span:
+        self._check_has_slot()
+        return super()._open_span(epoch)
+
+    def _check_has_slot(self) -> None:
+        if self not in self._slots.loaders.values():
+            raise Error(
+                "a later prepare() has taken this loader's place in the checkpoints. To keep both loaders, "
+                'give each a name: prepare(accelerator, loader, name="...")'
+            )

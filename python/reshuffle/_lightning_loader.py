@@ -1,0 +1,439 @@
+"""The loader that `reshuffle.lightning.DataModule` gives to a Trainer."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
+from itertools import repeat
+from types import SimpleNamespace
+from typing import Any, NoReturn
+
+from lightning.fabric.utilities.data import sized_len
+from lightning.pytorch import Callback, Trainer
+from lightning.pytorch.loops.fetchers import _DataLoaderIterDataFetcher
+from torch.utils.data import DataLoader
+
+from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle._marks import Mark, Staged
+from reshuffle._position import Position, Saved
+from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients
+
+# In a checkpoint's loops: how many batches a whole epoch had.
+EPOCH_BATCHES = "reshuffle_epoch_batches"
+# There too: Lightning's count of batches at the last commit, and at the end of the last whole epoch.
+COUNTS = "reshuffle_counts"
+# What Lightning has for an iterator until the epoch is named. It would begin again one that ended.
+NOTHING_YET = repeat(None)
+
+
+class _OnlyForTraining(Error, AttributeError):
+    """An `AttributeError`, so that `getattr` with a default still finds nothing."""
+
+
+@dataclass
+class _StandIn:
+    """Takes a loader's place for one `iter`, and reads nothing of it."""
+
+    loader: Any
+    loaders: list[Any]
+    index: int
+
+    def __iter__(self) -> Iterator[None]:
+        self.loaders[self.index] = self.loader
+        return NOTHING_YET
+
+
+class _Steps(Callback):
+    """Commits at the steps of one of the Trainer's epochs. It runs before the program's callbacks."""
+
+    def __init__(self, loader: "TrainerLoader", fetcher: Any) -> None:
+        self._loader, self._trainer = loader, loader.trainer
+        self._loop: Any = loader.trainer.fit_loop.epoch_loop
+        self._is_manual = not loader.trainer.lightning_module.automatic_optimization
+        self._module_fetches = isinstance(fetcher, _DataLoaderIterDataFetcher)
+        self.epoch, self._first = loader.epochs_done(), self._loop.batch_progress.current.ready
+        pairs = zip(
+            fetcher.combined_loader.flattened, fetcher.combined_loader._iterator.iterators, strict=True
+        )
+        self._tally = next((batches.tally for it, batches in pairs if it is loader.as_given()), None)
+        self.is_through = False
+        """Whether Lightning has processed the epoch's last batch."""
+        self._mark: Mark | None = None
+        self._mark_before: Mark | None = None
+        # The optimizers that were asked to step since the batch began, and those that have.
+        self._asked: set[int] = set()
+        self._stepped: set[int] = set()
+        self._global_step = self._trainer.global_step
+        self._has_begun = self._has_worked = self._owes_backward = self._had_gradients = False
+        # DeepSpeed's optimizers, and some wrappers, take no hooks. Their steps count at the batch's end.
+        hookable = (it for it in self._trainer.optimizers if hasattr(it, "_optimizer_step_post_hooks"))
+        self._hooks = [it.register_step_post_hook(self._on_step) for it in hookable]
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
+
+    def mark_in_hand(self) -> Mark | None:
+        if self._module_fetches and self._tally and self._tally.count:
+            return self._tally.mark(self._tally.count)  # type: ignore[no-any-return]
+        return self._mark
+
+    def on_train_batch_start(self, *_: Any) -> None:
+        self._mark_before, self._mark = self._mark or self._loader._course.commits.latest, None
+        if self._tally and not self._module_fetches:
+            count = self._loop.batch_progress.current.ready - self._first
+            self._mark = self._tally.mark(min(count, self._tally.count))  # another loader may be longer
+        else:
+            self._mark_before = None
+        if self._loop._num_ready_batches_reached():
+            self._mark = self._end() or self._mark
+        self._asked, self._stepped, self._global_step = set(), set(), self._trainer.global_step
+        self._has_begun, self._has_worked = True, False
+        # A module that has never stepped may be changing its weights in some other way.
+        if self._is_manual and not (self._global_step or self._loader.has_commits()):
+            self._loader._doubt()
+
+    def on_before_backward(self, *_: Any) -> None:
+        if self._is_manual and self._stepped and self._has_worked:
+            self._loader._doubt()  # a part of this batch has reached the weights
+        elif self._is_manual and self._have_all_stepped():
+            self._loader._see_step(self._mark_before)
+            self._asked, self._stepped = set(), set()
+        self._has_worked = self._owes_backward = self._loader._may_gather = True
+
+    def on_before_optimizer_step(self, _trainer: Any, _module: Any, optimizer: Any) -> None:
+        self._asked.add(id(optimizer))
+
+    def _on_step(self, optimizer: Any, *_: Any) -> None:
+        if self._has_begun and (
+            self._is_manual or (self._has_worked and not self._loop._should_accumulate())
+        ):
+            self._stepped.add(id(optimizer))
+            self._see_steps()
+
+    def on_train_batch_end(self, *_: Any) -> None:
+        if not self._is_manual:
+            has_stepped = self._trainer.global_step > self._global_step
+            self._asked = {id(it) for it in self._trainer.optimizers if has_stepped}
+        # A scaler may have skipped a step, or the step came with no `manual_backward`.
+        is_unseen = self._asked - self._stepped or (self._stepped and not self._has_worked)
+        self._stepped, self._has_worked = self._stepped | self._asked, True
+        if is_unseen:
+            self._see_steps()
+        if self._loop._num_ready_batches_reached():
+            self.finish()
+
+    def finish(self) -> None:
+        if not self.is_through:
+            self.is_through = True
+            self._had_gradients = self._is_manual and has_gradients(self._trainer.optimizers)
+        self.settle()
+
+    def settle(self) -> None:
+        """Once the epoch is through, commits the rest of it, unless batches may still wait for a step."""
+        loader, course = self._loader, self._loader._course
+        is_open = course.epoch == self.epoch >= course.position.next_epoch
+        # A new fit drops the gradients too, but is to make them again.
+        if not (self.is_through and is_open) or self._trainer.fit_loop._combined_loader is None:
+            return
+        is_waiting = self._is_manual and has_gradients(self._trainer.optimizers)
+        # Gradients that vanish within a batch may have been dropped, applied, or put aside.
+        is_hidden = self._is_manual and self._owes_backward and not (is_waiting or self._had_gradients)
+        if not (end := self._end()):
+            return
+        if not (is_waiting or is_hidden):
+            loader._commit(end)
+        elif not course.is_read_through or (is_hidden and not loader._program_commits):
+            loader._doubt()
+
+    def _end(self) -> Mark | None:
+        """The end of the loader's epoch, if that comes with the Trainer's."""
+        course = self._loader._course
+        spans = course.current.furthest.spans
+        if self._module_fetches or not spans or not self._loader.ends_with(self.epoch):
+            return None
+        return course.mark(spans[-1], len(spans[-1]))
+
+    def _have_all_stepped(self) -> bool:
+        return len(self._stepped) == len(self._trainer.optimizers)
+
+    def _see_steps(self) -> None:
+        is_whole = self._has_worked and self._have_all_stepped()
+        self._owes_backward &= not is_whole
+        if not self.is_through or self._loader.owes(self.epoch):
+            self._loader._see_step(self._mark if is_whole else None)
+
+
+class TrainerLoader(FrameworkLoader):
+    """Follows a Trainer's epochs and steps, and keeps its count of batches true."""
+
+    _to_commit = (
+        "have train_dataloader() return loader.through(one_for_one(Wrapper)) in place of Wrapper(loader). A "
+        "module that takes a dataloader_iter, steps its optimizers in turns or changes weights by hand must "
+        "call self.trainer.train_dataloader.commit_current() once a batch is done. Under manual "
+        "optimization, call its commit(0) in on_train_start to save before the first step"
+    )
+    _to_load = "pass DataModule(loader, untrained=k)"
+
+    def __init__(
+        self, loader: DataLoader[Any], trainer: Trainer, dp_rank: int | None, untrained: int | None
+    ) -> None:
+        super().__init__(loader, dp_rank, untrained)
+        self.trainer, self._is_led = trainer, True
+        self.has_trained = False
+        """Whether a fit has begun since a state was last loaded."""
+        self._steps: _Steps | None = None
+        self._has_same_batches = False  # as the run that it goes on from
+        # Behind a stage that drops or merges batches, Lightning's counts do not follow from the position.
+        self._count_at_commit: int | None = 0
+        self._count_at_end = len(self)
+        # The state, while gradients wait from an epoch whose rest was given up.
+        self._stranded: Saved | None = None
+        # Lightning tells a loader's sampler of each epoch, and not the loader.
+        self._told_epoch: int | None = None
+        self.sampler = SimpleNamespace(set_epoch=self._hear_of_epoch)
+
+    @cached_property  # which a program may set
+    def batch_sampler(self) -> NoReturn:
+        """Only an evaluation needs one. It would name epochs as training does, and move the position."""
+        raise _OnlyForTraining(
+            "Lightning cannot validate, test or predict on the training loader, since that would move "
+            "training's position. To fix it, evaluate on a reshuffle.torch.ValidationDataset"
+        )
+
+    @staticmethod
+    def of(trainer: Trainer) -> "TrainerLoader | None":
+        """The loader of a Trainer's latest fit."""
+        loader = getattr(trainer.fit_loop.on_run_start, "__self__", None)
+        return loader if isinstance(loader, TrainerLoader) else None
+
+    def attach(self) -> None:
+        loop: Any = self.trainer.fit_loop
+        # No hook comes before every callback's `on_train_start`.
+        loop.on_run_start = self._start_run
+        # The last call before Lightning makes its first iterator, and the one in which it makes the others.
+        loop._load_combined_loader_states = self._put_off_first_iterator
+        loop.epoch_loop.on_run_start = self._start_pass
+        loop.epoch_loop.run = self._run_pass
+
+    def goes_on_from(self, last: "TrainerLoader") -> bool:
+        """Whether that loader has trained on the same samples, be it another data module's."""
+        return last.has_trained and (last._job, last.dataset.tail) == (self._job, self.dataset.tail)
+
+    def counts(self) -> dict[str, Any]:
+        """What a checkpoint needs beside the state, to resume Lightning's count of batches."""
+        count = None if self._saved().untold else self._count_at_commit
+        if count is not None and self._steps and self._owes_last_epoch():
+            count -= self._count_at_end * (self._course.epoch == self._steps.epoch)
+        return {EPOCH_BATCHES: len(self), COUNTS: [count, self._count_at_end]}
+
+    def resume(self, state: Mapping[str, Any], counts: Mapping[str, Any]) -> Saved:
+        self.load_state_dict(state)
+        self._has_same_batches = counts.get(EPOCH_BATCHES) == len(self)
+        self._count_at_commit, self._count_at_end = counts.get(COUNTS, [None, len(self)])
+        return self._saved_for_ranks()
+
+    def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
+        super().load_state_dict(state, untrained=untrained)
+        self.has_trained, self._stranded, self._told_epoch = False, None, None
+        self._watch(None)
+
+    def as_given(self) -> Any:
+        """This loader or its stages, if the Trainer reads that with no wrapper in between."""
+        combined = self.trainer.fit_loop._combined_loader
+        loaders = [self] if combined is None else combined.flattened
+        return next((it for it in loaders if (it.loader if isinstance(it, Staged) else it) is self), None)
+
+    def epochs_done(self) -> int:
+        return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
+
+    def ends_with(self, epoch: int) -> bool:
+        """Whether its pass ends with this epoch of the Trainer's. A wrapper may read on across those."""
+        is_tied = (
+            self._told_epoch == epoch or self._course.is_read_through or len(self) in self._lengths_given()
+        )
+        return self._course.epoch == epoch and is_tied
+
+    def has_commits(self) -> bool:
+        return self._program_commits or self._course.commits.latest is not None
+
+    def owes(self, epoch: int) -> bool:
+        return self._course.position.next_epoch <= epoch or not self._course.is_told
+
+    def _ranks_may_differ(self) -> bool:
+        return isinstance(given := self.as_given(), Staged) and not given.has_length
+
+    def _mark_in_hand(self) -> Mark:
+        if mark := self._steps and self._steps.mark_in_hand():
+            return mark
+        raise PositionUnknown(
+            "commit_current() cannot tell which batch Lightning has. Call it once a batch has begun, and "
+            "give any wrapper of the loader to loader.through()"
+        )
+
+    def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
+        super()._commit(mark, is_own=is_own)
+        is_late = self._steps and self._steps.epoch < self._course.epoch
+        self._count_at_commit = 0 if is_late else self.trainer.fit_loop.batch_idx + 1
+        self._stranded = None
+
+    def _saved(self) -> Saved:
+        if self._steps:
+            self._steps.settle()
+        saved = self._stranded or super()._saved()
+        return replace(saved, loop_epoch=self.epochs_done()) if self._owes_last_epoch() else saved
+
+    def _owes_last_epoch(self) -> bool:
+        """Whether Lightning has counted an epoch as done whose last batches wait for a step in the next."""
+        steps, course = self._steps, self._course
+        if not (steps and steps.is_through and (course.is_read_through or course.epoch > steps.epoch)):
+            return False
+        return course.position.next_epoch <= steps.epoch == self.epochs_done() - 1 <= course.epoch
+
+    def _most_batches(self) -> int | None:
+        most = self.trainer.num_training_batches
+        return (
+            int(most) if most < len(self) and not (self._other_length() or self._ranks_may_differ()) else None
+        )
+
+    def _lengths_given(self) -> list[int | None]:
+        """Of the Trainer's loaders, one of which is this one or its wrapper."""
+        combined = self.trainer.fit_loop._combined_loader
+        return [len(self)] if combined is None else list(map(sized_len, combined.flattened))
+
+    def _other_length(self) -> int:
+        """The length of a wrapper whose batches are not ours, or else 0."""
+        lengths = self._lengths_given()
+        return 0 if len(self) in lengths else min(it or 0 for it in lengths)
+
+    def _is_in_use(self) -> bool:
+        """Not in a later fit on other data."""
+        return getattr(self.trainer.fit_loop._data_source.instance, "_epochs", None) is self
+
+    def _watch(self, fetcher: Any) -> None:
+        if self._steps:
+            self._steps.close()
+        self._steps = None if fetcher is None else _Steps(self, fetcher)
+
+    def _start_run(self) -> None:
+        loop = self.trainer.fit_loop
+        if self.as_given() is not None:
+            self._wait_for(self.epochs_done())
+        type(loop).on_run_start(loop)
+
+    def _put_off_first_iterator(self) -> None:
+        """Lightning makes it before it names the epoch, and a wrapper may read as soon as it is made."""
+        loop: Any = self.trainer.fit_loop
+        type(loop)._load_combined_loader_states(loop)
+        loaders = loop._combined_loader.flattened
+        loaders[:] = [_StandIn(it, loaders, index) for index, it in enumerate(loaders)]
+
+    def _run_pass(self, fetcher: Any) -> None:
+        trainer: Any = self.trainer
+        loop, epoch, course = trainer.fit_loop.epoch_loop, self.epochs_done(), self._course
+        # A wrapper may hide the `sampler` through which Lightning names each epoch.
+        is_first = not self.has_trained and epoch in (course.epoch, course.position.epoch)
+        if self._is_in_use() and self._told_epoch != epoch and (is_first or self.ends_with(epoch - 1)):
+            self._start_epoch(epoch)
+        try:
+            type(loop).run(loop, fetcher)
+        finally:
+            trainer.callbacks[:] = [it for it in trainer.callbacks if not isinstance(it, _Steps)]
+        if self._steps and (fetcher.done or loop._num_ready_batches_reached()):
+            self._count_at_end = loop.batch_progress.current.ready
+            self._steps.finish()
+
+    def _start_pass(self, fetcher: Any) -> None:
+        trainer: Any = self.trainer
+        loop = trainer.fit_loop.epoch_loop
+        type(loop).on_run_start(loop, fetcher)
+        self._watch(None)
+        if fetcher.combined_loader._iterator.iterators[0] is NOTHING_YET:
+            if fetcher.done:  # a resume has left nothing of this epoch
+                fetcher.batches = []
+                return
+            iter(fetcher)
+            fetcher.fetched += loop.batch_progress.current.ready
+        if self._is_in_use() or self.as_given() is not None:
+            self._watch(fetcher)
+            trainer.callbacks.insert(0, self._steps)
+        elif not self.has_trained:
+            self._doubt()  # it may lie behind a wrapper that another object has given
+
+    def _wait_for(self, epoch: int) -> int:
+        """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
+        if epoch != self._course.epoch:
+            self.set_epoch(epoch)
+        if rest := self.next_pass_length():
+            return rest
+        # Give a peek the next epoch's batches.
+        self.load_state_dict(Saved(Position.edge(self._job, epoch, is_over=True)).as_dict())
+        self.next_pass_length()
+        return 0
+
+    def _hear_of_epoch(self, epoch: int) -> None:
+        self._start_epoch(epoch)
+        self._told_epoch = epoch
+
+    def _start_epoch(self, epoch: int) -> None:
+        saved, course = self._saved(), self._course
+        if saved.untold and epoch > course.epoch and not course.is_read_through:
+            self._stranded = saved
+        self._count_at_commit = self.counts()[COUNTS][0]
+        loop: Any = self.trainer.fit_loop.epoch_loop
+        rest, self.has_trained = self._wait_for(epoch), True
+        if course.position.next_epoch >= epoch and not course.position.is_mid_epoch:
+            self._count_at_commit = 0
+        if rest == 0 and (fetcher := self.trainer.fit_loop._data_fetcher):
+            fetcher.done = True
+        if course.start.epoch < epoch:  # batches that had had no step lead this one
+            is_regrouped = self._ranks_may_differ() or self._other_length()
+            batches = self._count_at_end if is_regrouped else self._most_batches() or len(self)
+            loop.restarting = True
+            loop._build_kwargs = partial(_with_its_own_index, loop, batches)
+            loop._should_check_val_fx = partial(_is_validation_due, loop)
+        if loop.restarting:
+            self._recount(loop, rest)
+
+    def _recount(self, loop: Any, rest: int) -> None:
+        """Sets the count by which Lightning ends an epoch to where the rest fits.
+
+        The saved count has batches that reached no step, and may be from another batch size or other machines.
+        """
+        progress, done = loop.batch_progress, (self._most_batches() or len(self)) - rest
+        counted, length = progress.current.processed, self._other_length()
+        if (
+            length
+            and done
+            and rest
+            and (not self._has_same_batches or (done < 0 and not self._count_at_commit))
+        ):
+            raise StateMismatch(
+                f"the loader's wrapper yields {length} batches of its {len(self)}, and nothing says how many "
+                "of those this checkpoint leaves. To fix it, end epochs early with limit_train_batches, and "
+                "drop or merge batches in a stage of loader.through()"
+            )
+        if (length or self._ranks_may_differ()) and rest and self._count_at_commit is not None:
+            done = self._count_at_commit
+        elif length and (counted < done or not rest):
+            done = done * length // len(self)
+        # It may validate by its total, in which a batch that is read again must count once.
+        if self._has_same_batches and rest:
+            progress.total.increment_by(done - counted)
+        progress.current.reset()
+        progress.current.increment_by(done)
+        # Lightning adds the batch in whose last hook the checkpoint was saved.
+        progress.current.completed -= loop.restarted_on_train_batch_end
+        progress.is_last_batch = rest == 0 or done >= self.trainer.num_training_batches
+        loop.trainer.fit_loop._data_fetcher.done |= progress.is_last_batch
+
+
+def _with_its_own_index(loop: Any, batches: int, kwargs: Any, batch: Any, batch_idx: int) -> Any:
+    """Gives `training_step` a leading batch under the index that it had, at which it took no step."""
+    if batch_idx < 0:
+        batch_idx %= batches
+    return type(loop)._build_kwargs(loop, kwargs, batch, batch_idx)
+
+
+def _is_validation_due(loop: Any, *arguments: Any) -> bool:
+    """Not after a leading batch, though -1 looks like the last index of any interval."""
+    return loop.batch_idx >= 0 and bool(type(loop)._should_check_val_fx(loop, *arguments))

@@ -1,0 +1,96 @@
+"""What the modules for Lightning, the Hugging Face Trainer and Accelerate share.
+
+See journal/frameworks-commit-at-their-step.md.
+"""
+
+import uuid
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Any
+
+import torch.distributed as dist
+from torch.distributed.distributed_c10d import _get_default_store
+from torch.utils.data import DataLoader
+
+from reshuffle._marks import Mark
+from reshuffle.torch._epoch_loader import EpochLoader
+
+
+class FrameworkLoader(EpochLoader):
+    """A loader that commits at a framework's step. If the step's batch is not known, the program must commit.
+
+    Where ranks may stand at different batches, it gathers at the commit that follows a step. All ranks take
+    a step together, whereas one may save alone, as on an exception.
+    """
+
+    def __init__(self, loader: DataLoader[Any], dp_rank: int | None, untrained: int | None) -> None:
+        super().__init__(loader, dp_rank=dp_rank)
+        self._course.is_told, self._untrained = True, untrained
+        self._program_commits = False
+        self._program_reads_ahead = False
+        self._program_has_committed_step = False
+        self._may_gather = False
+
+    def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
+        super().commit(at, ahead=ahead)
+        self._program_commits = True
+        self._program_reads_ahead |= ahead or isinstance(at, Mark)
+        if at != 0:
+            self._see_programs_commit()
+
+    def commit_current(self) -> None:
+        self._commit(self._mark_in_hand(), is_own=self._ranks_may_differ())
+        self._see_programs_commit()
+
+    def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
+        super().load_state_dict(state, untrained=self._untrained if untrained is None else untrained)
+        self._course.is_told = True
+
+    def _ranks_may_differ(self) -> bool:
+        """Whether a stage may drop or merge other batches on each rank."""
+        raise NotImplementedError
+
+    def _see_step(self, mark: Mark | None) -> None:
+        """Notes that the weights have changed, by the batches up to `mark` or by an unknown amount."""
+        commits, may_differ = self._course.commits, self._ranks_may_differ()
+        is_known = mark and mark.issuer == commits.issuer and mark >= (commits.latest or mark)
+        if mark and is_known and not self._program_reads_ahead:
+            self._commit(mark, is_own=may_differ)
+        elif not self._program_has_committed_step:
+            self._doubt()
+        if may_differ or (self._program_has_committed_step and self._is_own):
+            self.gather()
+        self._may_gather = True
+
+    def _see_programs_commit(self) -> None:
+        self._program_commits = self._program_has_committed_step = True
+        if self._is_own and self._may_gather:
+            self._may_gather = False
+            self.gather()
+
+
+class LostCounts:
+    """Tells the rank that saves that another has lost count of its batches. Making one is a collective call.
+
+    The flags are in the process group's store, so that neither a step nor a save waits for other ranks.
+    """
+
+    def __init__(self, loader: EpochLoader) -> None:
+        names = loader.dataset._from_all_ranks(uuid.uuid4().hex)
+        self._prefix = f"reshuffle/{names[0]}/" if names else None
+
+    def add(self, epoch: int | None = None) -> None:
+        """Flags one epoch, or with None the whole run."""
+        if self._prefix:
+            _get_default_store().set(f"{self._prefix}{epoch}", "")
+
+    def has(self, epoch: int | None = None) -> bool:
+        if self._prefix and dist.is_initialized():
+            with suppress(dist.DistError):  # a job that is failing must still be able to save
+                return _get_default_store().check([f"{self._prefix}{epoch}"])
+        return False
+
+
+def has_gradients(optimizers: Iterable[Any]) -> bool:
+    groups = (group for optimizer in optimizers for group in optimizer.param_groups)
+    return any(it.grad is not None for group in groups for it in group["params"])
