@@ -5,7 +5,7 @@ import math
 import os
 import re
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -20,9 +20,9 @@ from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState, TrainerCallback, TrainerState
 from transformers.trainer_utils import has_length
 
-from reshuffle import StateMismatch
+from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import Staged
-from reshuffle._trainer_steps import Steps
+from reshuffle._trainer_steps import TO_COMMIT, Steps
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
 
@@ -125,7 +125,7 @@ class _Losses:
 class ReshufflePosition(TrainerCallback, ExportableState):
     """Puts the loader's position into each checkpoint's trainer_state.json, under this class's name."""
 
-    steps: Steps | None = None
+    loader_state: Callable[[], Any] | None = None
 
     def on_train_end(self, args: Any, state: TrainerState, control: Any, **_: Any) -> None:
         with warnings.catch_warnings():  # nobody has asked for a state yet
@@ -133,11 +133,11 @@ class ReshufflePosition(TrainerCallback, ExportableState):
             self.write_to(state)
 
     def write_to(self, state: TrainerState) -> None:
-        if self.steps:
+        if self.loader_state:
             cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
 
     def state(self) -> dict[str, Any]:
-        return {"args": {}, "attributes": {}, "loader": self.steps and self.steps.loader_state()}
+        return {"args": {}, "attributes": {}, "loader": self.loader_state and self.loader_state()}
 
 
 class Trainer(transformers.Trainer):
@@ -198,7 +198,9 @@ class Trainer(transformers.Trainer):
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
         for callback in self.callback_handler.callbacks:
             if isinstance(callback, ReshufflePosition):
-                callback.steps = self._steps
+                callback.loader_state = (
+                    self._steps.loader_state if self._steps else getattr(prepared[1], "state_dict", None)
+                )
         # Wait for the epoch on every rank, so that a callback may peek on one.
         if self._steps:
             self.callback_handler.callbacks.insert(0, self._steps)
@@ -321,12 +323,8 @@ class Trainer(transformers.Trainer):
         # A wrapper may pass on our loader's methods, or hide the one that `get_train_dataloader` made.
         owner = getattr(getattr(dataloader, "state_dict", None), "__self__", None)
         loader = owner if isinstance(owner, EpochLoader) else self._latest_loader
-        if loader is None:
-            raise TypeError(
-                "get_train_dataloader() must return an EpochLoader, or super().get_train_dataloader(). To "
-                "wrap either, return loader.through(one_for_one(Wrapper))"
-            )
-        self._steps = Steps(loader, dataloader, lambda: self.current_gradient_accumulation_steps)
+        if loader is not None:
+            self._steps = Steps(loader, dataloader, lambda: self.current_gradient_accumulation_steps)
         if self._resumed is None:
             return values
         saved = cast(dict[str, Any], self._resumed.stateful_callbacks).get(ReshufflePosition.__name__)
@@ -335,6 +333,8 @@ class Trainer(transformers.Trainer):
                 "this checkpoint was not saved by reshuffle's Trainer, so it has no position in the data; "
                 "load its weights with from_pretrained() instead"
             )
+        if self._steps is None or saved["loader"] is None:
+            raise PositionUnknown(f"a wrapper hides the EpochLoader from the Trainer. To fix it, {TO_COMMIT}")
         epoch, rest = self._steps.resume(saved["loader"], self._untrained)
         self._start, accumulation = _Start(epoch, 0), args.gradient_accumulation_steps
         if not has_length(dataloader):

@@ -150,6 +150,8 @@ def with_epoch_loader(model, optimizer, loader, held_out, plan):
     if state := load(model):
         loader.load_state_dict(state)
     parallel = torch.nn.parallel.DistributedDataParallel(model)
+    commit = getattr(loader, "commit", lambda _: None)  # 0.1.0 and 0.2.0 run this program too
+    commit(0)
     for _ in range(loader.next_epoch, plan.epochs):
         number = 0
         for number, batch in enumerate(loader, 1):
@@ -157,6 +159,7 @@ def with_epoch_loader(model, optimizer, loader, held_out, plan):
             if number % plan.accumulation == 0:
                 optimizer.step()
                 optimizer.zero_grad()
+                commit(number)
             stops = is_told_to_stop()
             if stops or number % plan.save_every == 0:
                 save(model, loader.state_dict())
@@ -165,6 +168,7 @@ def with_epoch_loader(model, optimizer, loader, held_out, plan):
         if number % plan.accumulation:
             optimizer.step()
             optimizer.zero_grad()
+            commit(number)
         model.validate(held_out)
 
 
