@@ -91,6 +91,34 @@ def up(tmp_path, request):
         print(cluster.log.read_text(errors="replace")[-10_000:])
 
 
+def opener(cluster):
+    from reshuffle.torch import Dataset
+
+    socket = cluster.socket("w0")
+    return lambda tail="pad": Dataset(socket, tail=tail, transform=lambda key, _: {"x": int(Path(key).stem)})
+
+
+@pytest.fixture
+def open_dataset(up):
+    """`open_dataset()` gives a new dataset of 101 samples, whose items are their numbers."""
+    return opener(up(1))
+
+
+@pytest.fixture
+def open_other_job(up):
+    return opener(up(1, "--seed", "977"))
+
+
+@pytest.fixture
+def order(open_dataset):
+    """The samples of two epochs, in the order in which the dataset alone gives them."""
+    dataset, numbers = open_dataset(), []
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        numbers += [item["x"] for item in dataset]
+    return numbers
+
+
 @pytest.fixture
 def site(tmp_path):
     """Starts machines under `reshuffle run`, on the folder of `corpus`. A failure shows their logs."""

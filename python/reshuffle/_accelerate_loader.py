@@ -274,9 +274,9 @@ class PreparedLoader(FrameworkLoader):
         tally = self.stages.latest_tally if self.stages else None
         return tally.mark(tally.count) if tally and tally.count else super()._mark_in_hand()
 
-    def _read_pass(self, tally: Tally, is_marked: bool) -> Generator[Any, None, None]:
-        with closing(super()._read_pass(tally, is_marked)) as batches:
-            yield from batches if is_marked and self.stages else self.watched(batches, tally)
+    def _read_pass(self, tally: Tally) -> Generator[Any, None, None]:
+        with closing(super()._read_pass(tally)) as batches:
+            yield from batches if tally.is_marked and self.stages else self.watched(batches, tally)
 
     def _attempts(self, span: Span) -> Generator[Any, None, None]:
         with closing(super()._attempts(span)) as batches:

@@ -45,7 +45,7 @@ class _StandIn:
 class _Steps(Callback):
     """Commits at the steps of one of the Trainer's epochs. It runs before the program's callbacks."""
 
-    def __init__(self, loader: "TrainerLoader", fetcher: Any) -> None:
+    def __init__(self, loader: "TrainerLoader", fetcher: Any, last: "_Steps | None") -> None:
         self._loader, self._trainer = loader, loader.trainer
         self._loop: Any = loader.trainer.fit_loop.epoch_loop
         self._is_manual = not loader.trainer.lightning_module.automatic_optimization
@@ -57,7 +57,8 @@ class _Steps(Callback):
         self._tally = next((batches.tally for it, batches in pairs if it is loader.as_given()), None)
         self.is_through = False
         """Whether Lightning has processed the epoch's last batch."""
-        self._mark: Mark | None = None
+        # The marks of the batch in hand and of the one before, which may be the last epoch's.
+        self._mark: Mark | None = last._mark if last and loader.owes(last.epoch) else None
         self._mark_before: Mark | None = None
         # The optimizers that were asked to step since the batch began, and those that have.
         self._asked: set[int] = set()
@@ -78,7 +79,7 @@ class _Steps(Callback):
         return self._mark
 
     def on_train_batch_start(self, *_: Any) -> None:
-        self._mark_before, self._mark = self._mark or self._loader._course.commits.latest, None
+        self._mark_before, self._mark = self._mark, None
         if self._tally and not self._module_fetches:
             count = self._loop.batch_progress.current.ready - self._first
             self._mark = self._tally.mark(min(count, self._tally.count))  # another loader may be longer
@@ -208,6 +209,7 @@ class TrainerLoader(FrameworkLoader):
 
     def attach(self) -> None:
         loop: Any = self.trainer.fit_loop
+        self._source = loop._data_source.instance
         # No hook comes before every callback's `on_train_start`.
         loop.on_run_start = self._start_run
         # The last call before Lightning makes its first iterator, and the one in which it makes the others.
@@ -307,12 +309,12 @@ class TrainerLoader(FrameworkLoader):
 
     def _is_in_use(self) -> bool:
         """Not in a later fit on other data."""
-        return getattr(self.trainer.fit_loop._data_source.instance, "_epochs", None) is self
+        return self.trainer.fit_loop._data_source.instance is self._source
 
     def _watch(self, fetcher: Any) -> None:
         if self._steps:
             self._steps.close()
-        self._steps = None if fetcher is None else _Steps(self, fetcher)
+        self._steps = None if fetcher is None else _Steps(self, fetcher, self._steps)
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
@@ -346,18 +348,15 @@ class TrainerLoader(FrameworkLoader):
         trainer: Any = self.trainer
         loop = trainer.fit_loop.epoch_loop
         type(loop).on_run_start(loop, fetcher)
-        self._watch(None)
         if fetcher.combined_loader._iterator.iterators[0] is NOTHING_YET:
             if fetcher.done:  # a resume has left nothing of this epoch
                 fetcher.batches = []
                 return
             iter(fetcher)
             fetcher.fetched += loop.batch_progress.current.ready
-        if self._is_in_use() or self.as_given() is not None:
-            self._watch(fetcher)
+        self._watch(fetcher if self._is_in_use() else None)
+        if self._steps:
             trainer.callbacks.insert(0, self._steps)
-        elif not self.has_trained:
-            self._doubt()  # it may lie behind a wrapper that another object has given
 
     def _wait_for(self, epoch: int) -> int:
         """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
