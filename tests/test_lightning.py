@@ -1,4 +1,4 @@
-"""Lightning's ways to stop, save and go on. test_lightning_resumes.py has wrappers and manual optimization."""
+"""Lightning's ways to stop, save and go on. test_lightning_resumes.py has the tables of programs."""
 
 from contextlib import suppress
 from unittest.mock import Mock

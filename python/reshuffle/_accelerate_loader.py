@@ -237,7 +237,7 @@ class PreparedLoader(FrameworkLoader):
             self._see_step(None)
 
     def _unworked(self) -> dict[Tally | StagedTally, int]:
-        """How many batches each iterator has handed out since the last backward pass, unless before a jump."""
+        """How many batches each iterator has handed out since the last backward pass or jump."""
         counts = {it: it.count - self._count * (it is self._tally) for it in self._moved}
         issuer = self._course.commits.issuer
         return {it: count for it, count in counts.items() if count and it.mark(1).issuer == issuer}

@@ -396,7 +396,7 @@ class TrainerLoader(FrameworkLoader):
     def _recount(self, loop: Any, rest: int) -> None:
         """Sets the count by which Lightning ends an epoch to where the rest fits.
 
-        The saved count has batches that reached no step, and may be from another batch size or other machines.
+        The saved count has batches that reached no step, and may be in batches of another size.
         """
         progress, done = loop.batch_progress, (self._most_batches() or len(self)) - rest
         counted, length = progress.current.processed, self._other_length()

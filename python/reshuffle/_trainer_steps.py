@@ -115,8 +115,8 @@ class Steps(TrainerCallback):
             return None
         if rest != whole != len(self._given):
             raise StateMismatch(
-                f"the loader's wrapper yields {len(self._given)} batches of its {whole}, and nothing says how "
-                f"many of those this checkpoint leaves. To fix it, {TO_COMMIT}"
+                f"the loader's wrapper yields {len(self._given)} batches of its {whole}, and nothing says "
+                f"how many of those this checkpoint leaves. To fix it, {TO_COMMIT}"
             )
         return len(self._given) if rest == whole else rest
 

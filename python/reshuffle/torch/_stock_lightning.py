@@ -26,8 +26,8 @@ def check_resume(loader: "EpochLoader") -> None:
     is_placed = loader._named_epoch is not None or loader._course.resumes_from
     if not (is_placed or batches) and most == whole and _has_skipped_a_rest(trainer, loader):
         raise StateMismatch(
-            f"epoch {trainer.current_epoch - 1} was cut short by a stop or by limit_train_batches, or its last "
-            f"batches were not committed, but Lightning resumes at the next, and would miss the rest. {TO_FIX}"
+            f"epoch {trainer.current_epoch - 1} was cut short, or its last batches were not committed, but "
+            f"Lightning resumes at the next, and would miss the rest. {TO_FIX}"
         )
     is_behind = epoch < trainer.current_epoch and trainer.max_epochs != -1 and trainer.max_steps == -1
     if is_behind or (batches + rest > whole and most <= whole):
