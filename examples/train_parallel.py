@@ -79,6 +79,7 @@ def main():
     for epoch in range(loader.next_epoch, options.epochs):
         for step, (images, labels) in enumerate(loader, 1):
             loss = stage.step(images, labels)
+            loader.commit(step)  # reshuffle
             if step % SAVE_EVERY_STEPS == 0:
                 saves += 1
                 dcp.save(state, checkpoint_id=options.output / str(saves))

@@ -15,7 +15,7 @@ import warnings
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice
+from itertools import count, islice
 from pathlib import Path
 
 import torch
@@ -129,13 +129,15 @@ def with_epoch_loader(run):
     model, loader, path = Model(), reshuffle.torch.EpochLoader(run.loader()), run.folder / "saved"
     optimizer, batches = Counting(model), 0
     run.stops_at("batch", "gradient", "step", "epoch")
+    loader.set_epoch(0)  # since earlier runs in this process have read it
+    loader.commit(0)
     run.maybe_peek(loader, 1)
     if path.exists():
         saved = torch.load(path)
         model.load_state_dict(saved["model"])
         loader.load_state_dict(saved["data"])
     parallel = torch.nn.parallel.DistributedDataParallel(model)
-    set_epoch = run.chance.choice([loader.set_epoch, loader.dataset.set_epoch, lambda _: None])
+    set_epoch = run.chance.choice([loader.set_epoch, loader.dataset.set_epoch, loader.sampler.set_epoch])
 
     def visit(place):
         if run.is_stop(place):
@@ -148,7 +150,7 @@ def with_epoch_loader(run):
                 loader, min(loader.next_pass_length() - 1, 3 if batches >= run.accumulation else 1)
             )
             left = loader.next_pass_length()
-            for batch in loader:
+            for number, batch in enumerate(loader, 1):
                 left -= 1
                 visit("batch")
                 parallel(**batch)["loss"].backward()
@@ -158,6 +160,7 @@ def with_epoch_loader(run):
                 if batches % run.accumulation == 0:
                     optimizer.step()
                     optimizer.zero_grad()
+                    loader.commit(number)
                     visit("step")
             visit("epoch")
         optimizer.step()
@@ -300,6 +303,8 @@ def with_wrappers(run):
     train, wrap, spans_epochs = steps(model, chance), WRAPPERS[wrapper], chance.random() < 0.3
     run.notes += [steps.__name__, wrapper, spans_epochs, run._visits_left]
     run.stops_at("batch", "step", "epoch")
+    loader.set_epoch(0)  # since earlier runs in this process have read it
+    loader.commit(0)
     if path.exists():
         saved = torch.load(path)
         model.load_state_dict(saved["model"])
@@ -315,9 +320,11 @@ def with_wrappers(run):
     with suppress(Stop):
         while epoch < EPOCHS:
             passes = range(EPOCHS - epoch if spans_epochs else 1)
-            for batch in wrap((batch for _ in passes for batch in loader) if spans_epochs else loader):
+            pairs = (pair for _ in passes for pair in loader.marked())
+            for batch, at in wrap(pairs) if spans_epochs else zip(wrap(loader), count(1)):
                 visit("batch")
                 train(batch)
+                loader.commit(at, ahead=True)
                 with torch.no_grad():
                     model(**batch)  # an evaluation
                 visit("step")

@@ -17,7 +17,6 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
@@ -47,13 +46,8 @@ def loader_of(cluster, worker):
 
 
 def train_on_one_batch(loader):
-    """A batch that is only looked at does not count."""
-    weight = torch.zeros(1, requires_grad=True)
-    optimizer = torch.optim.SGD([weight], lr=1)
-    for _ in loader:
-        weight.sum().backward()
-        optimizer.step()
-        break
+    next(iter(loader))
+    loader.commit(1)
 
 
 def keys_of(parts):

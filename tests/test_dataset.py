@@ -7,11 +7,10 @@ import itertools
 import os
 import signal
 import tracemalloc
-import warnings
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
-from pathlib import Path
+from functools import partial
 
 import pytest
 import torch.distributed as dist
@@ -21,7 +20,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, gloo_threads, in_parallel, wait_until, write_corpus
-from reshuffle.torch import Dataset, EpochLoader, load_loader_state
+from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, load_loader_state
 
 BATCH = 8
 
@@ -210,34 +209,44 @@ def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, aft
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 2, "persistent_workers": True}], ids=str)
-def test_an_epoch_is_over_after_its_last_full_batch_under_drop_last(up, options):
+def test_under_drop_last_only_the_datasets_length_ends_an_epoch(up, options):
     dataset = dataset_on(up(1), tail="drop")
     loader = DataLoader(dataset, BATCH, drop_last=True, **options)
     dataset.set_epoch(0)
-    dataset.load_state_dict(dataset.state_dict(consumed=10))
-    for epoch, batches in enumerate((11, 12)):
-        dataset.set_epoch(epoch)
-        states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
-        assert [it["resume_at"] for it in states] == [epoch] * (batches - 1) + [epoch + 1]
-        assert dataset.state_dict(batches * BATCH) == states[-1]
-        assert dataset.state_dict((batches - 1) * BATCH) == states[-2]
-
-    dataset.set_epoch(2)
-    next(iter(loader))
-    assert len(list(DataLoader(dataset, BATCH))) == 13
-    assert dataset.state_dict(12 * BATCH)["resume_at"] == 2
-
-
-def test_a_peek_with_a_larger_batch_ends_no_epoch_under_drop_last(up):
-    dataset = dataset_on(up(1), tail="drop")
-    dataset.set_epoch(0)
     next(iter(DataLoader(dataset, 64, drop_last=True, num_workers=1)))
-    loader = DataLoader(dataset, BATCH, drop_last=True)
     states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
-    assert [it["resume_at"] for it in states] == [0] * 11 + [1]
+    assert [it["resume_at"] for it in states] == [0] * 12
+    assert dataset.state_dict(len(dataset))["resume_at"] == 1
+    dataset.load_state_dict(states[-1])
+    dataset.set_epoch(0)
+    assert keys_of(loader) == []
 
-    next(iter(DataLoader(dataset, BATCH)))
-    assert dataset.state_dict(12 * BATCH) == states[-1]
+
+@pytest.mark.parametrize(("consumed", "processes"), [(96, 0), (72, 2)])
+def test_a_resumed_rest_holds_until_an_empty_state_is_loaded(up, consumed, processes):
+    dataset = dataset_on(up(1))
+    dataset.set_epoch(0)
+    dataset.load_state_dict(dataset.state_dict(consumed))
+    loader = DataLoader(dataset, BATCH, num_workers=processes)
+    for _ in range(2):
+        dataset.set_epoch(0)
+        next(iter(loader))
+        dataset.set_epoch(0)
+        assert keys_of(loader) == dataset.part.keys[consumed:]
+    dataset.load_state_dict({})
+    dataset.set_epoch(0)
+    assert keys_of(loader) == dataset.part.keys
+
+
+def test_a_stateful_loader_does_not_save_the_last_epochs_count_after_a_look_at_this_one(up):
+    dataset = dataset_on(up(1))
+    loader = StatefulDataLoader(dataset, BATCH)
+    dataset.set_epoch(0)
+    keys_of(itertools.islice(loader, 5))
+    dataset.set_epoch(1)
+    assert dataset[0]
+    with pytest.raises(reshuffle.Error, match="cannot say which epoch"):
+        loader.state_dict()
 
 
 def resumed_after_its_full_batches(cluster):
@@ -381,40 +390,29 @@ def test_a_split_models_loader_ends_its_threads_before_the_interpreter_ends(up, 
     torch.multiprocessing.spawn(exit_with_the_group_alive, arguments, nprocs=2)
 
 
-def expect_equal_steps(rank, socket):
-    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
-    if rank == 1:
-        dataset.set_epoch(0)
-        assert [key for key, _ in dataset][: len(dataset.part)] == dataset.part.keys
-    else:
-        with pytest.warns(UserWarning, match="unequal numbers of ranks"):
-            dataset.set_epoch(0)
-        assert dataset[0][0] == dataset.part.keys[rank // 2]
-    assert len(dataset) == 51
+def expect_its_turns(rank, socket):
+    for tail in "drop", "pad":
+        with pytest.raises(reshuffle.Error, match=r"w1 has 1 and w0 has 2.*each equal group of ranks"):
+            Dataset(socket, tail=tail, timeout=PATIENCE_S).set_epoch(0)
+    dataset = Dataset(socket, tail="uneven", timeout=PATIENCE_S)
+    dataset.set_epoch(0)
+    keys = dataset.part.keys
+    assert [key for key, _ in dataset] == (keys if rank == 1 else keys[rank // 2 :: 2])
 
 
-def test_the_process_group_tells_which_ranks_share_a_worker(up, tmp_path):
+def test_machines_with_unequal_ranks_divide_their_slices_only_under_uneven(up, tmp_path):
     cluster = up(2)
-    run_group(tmp_path, expect_equal_steps, [cluster.socket(name) for name in ("w0", "w1", "w0")])
+    run_group(tmp_path, expect_its_turns, [cluster.socket(name) for name in ("w0", "w1", "w0")])
 
 
-def record_samples(rank, socket):
-    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S)
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")
-        dataset.set_epoch(0)
-    Path(socket).with_name(f"rank{rank}").write_text("".join(f"{key}\n" for key, _ in dataset))
+def expect_two_jobs(_rank, socket):
+    for make in partial(Dataset, tail="pad"), ValidationDataset:
+        with pytest.raises(reshuffle.MembershipMismatch, match="slices would overlap"):
+            make(socket, timeout=PATIENCE_S)
 
 
-def test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each(up, corpus, tmp_path):
-    """The case trainers/unequal_ranks_repeat_many_samples."""
-    cluster = up(2)
-    sockets = [cluster.socket(name) for name in ("w0", "w1", "w1")]
-    run_group(tmp_path, record_samples, sockets)
-    records = (Path(socket).with_name(f"rank{rank}").read_text() for rank, socket in enumerate(sockets))
-    keys = "".join(records).splitlines()
-    assert set(keys) == set(corpus)
-    assert len(keys) <= len(corpus) + len(sockets)
+def test_ranks_whose_workers_are_of_two_jobs_raise(up, tmp_path):
+    run_group(tmp_path, expect_two_jobs, [up(2).socket("w0"), up(2, "--seed", 1).socket("w1")])
 
 
 def read_as_one_of_two(rank, rendezvous, dataset):

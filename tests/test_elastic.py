@@ -5,8 +5,7 @@ import itertools
 import json
 import shutil
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import nullcontext, suppress
+from functools import partial
 
 import pytest
 import torch.distributed as dist
@@ -248,6 +247,7 @@ def state_after_epoch_0(cluster):
     """Saved on all machines, which have then begun epoch 1."""
     loaders = [elastic_loader(cluster, {}, name) for name in cluster.workers]
     in_parallel(keys_of, loaders)
+    loaders[0].end_epoch()
     state = loaders[0].state_dict()
     cluster.epoch(1)
     return state
@@ -276,27 +276,50 @@ def test_a_survivor_with_no_process_group_gets_all_of_a_rest_that_others_had_res
     assert sorted(trained + train([dataset], 4)[0]) == sorted(corpus)
 
 
-def test_a_survivor_with_no_process_group_may_resume_before_the_membership_changes(up, corpus):
+def test_a_survivor_with_no_process_group_raises_until_the_membership_changes(up, corpus):
     cluster = up(2)
     loader = elastic_loader(cluster, state_after_epoch_0(cluster))
     cluster.kill("w1")
-    batches = iter(loader)
-    with ThreadPoolExecutor() as pool:
-        first = pool.submit(next, batches)
-        wait([first], timeout=PATIENCE_S)  # it ought to wait for the change
-        leave_only(cluster, "w0")
-    assert sorted(keys_of([first.result(), *batches])) == sorted(corpus)
+    with pytest.raises(reshuffle.MembershipMismatch, match="reshuffle members RUN remove"):
+        next(iter(loader))
+    leave_only(cluster, "w0")
+    assert sorted(keys_of(loader)) == sorted(corpus)
 
 
-@pytest.mark.parametrize(("left", "elastic"), [(["w0", "w1"], True), (["w0"], False)], ids=str)
+def save_at_the_end_of_epoch_0(path, _rank, socket):
+    loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", timeout=PATIENCE_S), 4))
+    loader.commit(len(list(loader)))
+    path.write_text(json.dumps([loader.state_dict(), loader.dataset.state_dict(len(loader.dataset))]))
+
+
+def test_a_survivor_that_is_not_elastic_raises_in_an_epoch_that_had_begun(up, tmp_path):
+    cluster, path = up(2), tmp_path / "states.json"
+    run_group(tmp_path, partial(save_at_the_end_of_epoch_0, path), [*map(cluster.socket, cluster.workers)])
+    cluster.epoch(1)
+    for members, saver in itertools.product([("w0", "w1"), ("w0",)], range(2)):
+        leave_only(cluster, *members)
+        loader = EpochLoader(DataLoader(Dataset(cluster.socket("w0"), tail="pad", timeout=PATIENCE_S), 4))
+        (loader, loader.dataset)[saver].load_state_dict(json.loads(path.read_text())[saver])
+        with pytest.raises(reshuffle.MembershipMismatch, match="elastic=True"):
+            next(iter(loader))
+
+
+@pytest.mark.parametrize(
+    ("left", "elastic"), [(["w0", "w1"], True), (["w0"], True), (["w0"], False)], ids=str
+)
 def test_a_trainer_with_no_process_group_restarts_in_its_own_slice(up, left, elastic):
-    """Either another machine's trainer reads on, or nobody has asked for the epoch to be divided anew."""
+    """An elastic one could also mean to take the epoch over, and so has to say."""
     cluster = up(3)
-    keys = list(cluster.epoch(0)["w0"].keys)
+    parts = cluster.epoch(0)
+    keys, removed = list(parts["w0"].keys), parts["w2"]
     leave_only(cluster, *left)
     dataset = Dataset(cluster.socket("w0"), tail="uneven", elastic=elastic, timeout=PATIENCE_S)
-    dataset.set_epoch(0)
+    if elastic:
+        with pytest.raises(reshuffle.MembershipMismatch, match=r"members=\['w0', 'w1', 'w2'\]"):
+            dataset.set_epoch(0)
+    dataset.set_epoch(0, members=cluster.workers if elastic else None)
     assert [key for key, _ in dataset] == keys
+    assert list(removed)
 
 
 def elastic_in_epoch_0(cluster, name, timeout=PATIENCE_S, **options):
@@ -314,15 +337,20 @@ def test_a_lone_members_trainer_restarts_in_its_own_slice_while_a_removed_one_re
     assert_once_but_for_the_tail(trained + [key for key, _ in datasets[0]], datasets, corpus)
 
 
-def test_one_of_a_lone_members_ranks_may_restart_by_itself(up):
+def test_one_of_a_lone_members_ranks_may_restart_by_itself(up, monkeypatch):
     cluster = up(2)
     places = list(itertools.product(["w0", "w1"], [(0, 2), (1, 2)]))
     datasets = in_parallel(lambda it: elastic_in_epoch_0(cluster, it[0], local=it[1]), places)
-    keys, again = [key for key, _ in datasets[0]], []
+    keys = [key for key, _ in datasets[0]]
     leave_only(cluster, "w0")
-    with suppress(reshuffle.Timeout):
-        again = [key for key, _ in elastic_in_epoch_0(cluster, "w0", timeout=5, local=(0, 2))]
-    assert again == keys
+    assert [key for key, _ in elastic_in_epoch_0(cluster, "w0", local=(0, 2))] == keys
+
+    resumed = Dataset(cluster.socket("w0"), tail="pad", elastic=True, timeout=PATIENCE_S, local=(0, 2))
+    resumed.load_state_dict(datasets[0].state_dict(4))
+    monkeypatch.setattr("reshuffle.torch._survivors.RANKS_GRACE_S", 0)
+    with pytest.raises(reshuffle.MembershipMismatch, match="restart all of its ranks"):
+        resumed.set_epoch(0)
+    assert len(list(datasets[1])) == len(keys)
 
 
 def test_a_lone_members_second_dataset_leaves_the_first_its_slice(up):
@@ -330,10 +358,7 @@ def test_a_lone_members_second_dataset_leaves_the_first_its_slice(up):
     first, _ = in_parallel(lambda name: elastic_in_epoch_0(cluster, name, discard=False), ["w0", "w1"])
     leave_only(cluster, "w0")
     elastic_in_epoch_0(cluster, "w0", discard=False)
-    read = []
-    with suppress(reshuffle.SliceExpired):
-        read = list(first)
-    assert len(read) == len(first)
+    assert len(list(first)) == len(first)
 
 
 def test_a_state_may_be_loaded_after_set_epoch(up):
@@ -351,6 +376,7 @@ def test_a_state_outlasts_a_peek_and_a_second_set_epoch(up, ranks):
     (saver,) = resume(cluster, {}, 0, ["w0"], 1, "drop")
     loader = EpochLoader(DataLoader(saver, 1))
     trained = keys_of(itertools.islice(loader, 41))
+    loader.commit(41)
     rest = list(saver.part.keys)[len(trained) :]
 
     def with_a_loader(dataset):
@@ -383,9 +409,14 @@ def resume_unequal_ranks(rank, socket):
         dataset.set_epoch(0)
 
     dataset.load_state_dict(state)
-    with pytest.warns(UserWarning, match="unequal numbers") if rank == 1 else nullcontext():
+    with pytest.raises(reshuffle.Error, match="unequal numbers"):
         dataset.set_epoch(0)
-    assert (dataset.part.divided_samples, len(dataset)) == (71, 17)
+
+    # Another tail makes it another division.
+    dataset = Dataset(socket, tail="uneven", elastic=True, timeout=PATIENCE_S)
+    dataset.load_state_dict(state | {"tail": "drop"})
+    dataset.set_epoch(0)
+    assert dataset.part.divided_samples == 71
     assert list(dataset.part.keys)[:30] == untrained[:30]
 
 

@@ -1,11 +1,12 @@
-"""An EpochLoader looks at the program's frames, batches and weights. No right program may notice."""
+"""Reading and saving leave the program, its batches and PyTorch as they were."""
 
 import gc
+import json
+import re
 import subprocess
 import sys
-import tracemalloc
 import weakref
-from collections import UserDict, deque
+from collections import UserDict
 from itertools import islice
 from pathlib import Path
 
@@ -13,83 +14,64 @@ import numpy as np
 import pytest
 import torch
 from torch._subclasses import FakeTensorMode
-from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils.data import DataLoader
 
-from cluster import in_parallel
-from reshuffle.torch import EpochLoader
+import reshuffle
+from loop_judge import COUNTS, MARKS, Run, judge, new_loader
 from stop_and_resume import fetch_ahead
-from test_loops import BATCH, LOOPS, Loop, Places, endless, plain, prefetcher, preloader, wrong_states
+from test_loops import endless, epochs, plain
 
 
 @pytest.fixture
-def dataset(up):
-    return Places(up(1).socket("w0"), tail="pad")
+def socket(up):
+    return up(1).socket("w0")
 
 
-@pytest.fixture
-def loop(dataset):
-    return Loop(EpochLoader(DataLoader(dataset, BATCH)))
+TRAINING = """
+import sys, torch, torch._dynamo
+from torch.nn.modules import module
+
+def globals_of_pytorch():
+    optimizer = sys.modules["torch.optim.optimizer"]
+    hooks = {name: dict(it) for owner in (module, optimizer) for name, it in vars(owner).items()
+             if name.startswith("_global_") and isinstance(it, dict)}
+    assert "_global_optimizer_post_hooks" in hooks
+    owners = torch.autograd, torch.autograd.graph, torch.Tensor, torch.optim.Optimizer
+    return hooks, [{name: it for name, it in vars(owner).items() if callable(it)} for owner in owners]
+
+before = globals_of_pytorch()
+from loop_judge import COUNTS, Run, new_loader
+from test_loops import accumulating, epochs
+epochs(Run(new_loader(sys.argv[1]), COUNTS), work=accumulating)
+assert globals_of_pytorch() == before
+"""
 
 
-def test_a_long_for_statement_that_has_run_often_is_known_as_one(dataset):
-    """Python 3.10 points before the instruction of a long one, and 3.12 behind that of a busy one."""
-    source = "def run(loop):\n before = None\n for batch in loop.loader:\n  if before: plain(loop, batch, 0)"
-    exec(source + "\n  before = batch" * 200, names := {"plain": plain})
-    for _ in range(2):
-        names["run"](loop := Loop(EpochLoader(DataLoader(dataset, BATCH))))
-        assert not loop.wrong_states()
+def test_importing_and_training_leave_pytorchs_global_hooks_and_autograd_alone(socket):
+    subprocess.run([sys.executable, "-c", TRAINING, socket], cwd=Path(__file__).parent, check=True)
 
 
-def test_a_dictionary_from_locals_stays_as_it_was(loop):
-    def train(rate=0.1):
+def test_only_the_checks_look_at_frames_source_or_the_collector():
+    package = Path(reshuffle.__file__).parent
+    looks = (
+        r"(import|from) (gc|ast|dis|linecache|tokenize)\b|_getframe|currentframe|getsource|f_locals|f_back"
+    )
+    looking = {path.name for path in package.rglob("*.py") if re.search(looks, path.read_text())}
+    assert looking == {"_loader.py", "_stock_lightning.py"}
+
+
+def test_marks_and_commits_import_no_framework():
+    program = "import sys, reshuffle._course; assert not {'torch', 'numpy'} & set(sys.modules)"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_a_dictionary_from_locals_stays_as_it_was(socket):
+    def train(run, rate=0.1):
         settings = locals()
-        for batch in islice(loop.loader, 3):
-            plain(loop, batch, 0)
+        for batch in islice(run, 3):
+            plain(run, batch)
         return settings
 
-    assert set(train()) == {"rate", "loop"}
-
-
-@pytest.mark.skipif(sys.version_info >= (3, 13), reason="no variable outlives an exec any more")
-def test_a_variable_from_exec_stays(loop):
-    def train():
-        exec("rate = 1")
-        for batch in islice(loop.loader, 3):
-            plain(loop, batch, 0)
-        return eval("rate")
-
-    assert train() == 1
-
-
-def test_a_program_may_resize_an_array(loop):
-    losses = np.zeros(1)
-    for batch in islice(loop.loader, 3):
-        losses.resize(len(losses) + 1, refcheck=False)
-        plain(loop, batch, 0)
-
-
-def test_a_program_may_swap_tensors(loop):
-    average = torch.zeros(3)
-    for batch in islice(loop.loader, 3):
-        torch.utils.swap_tensors(average, torch.ones(3))
-        plain(loop, batch, 0)
-
-
-@pytest.mark.parametrize("kind", [dict.fromkeys, set, deque, type("Names", (list,), {})])
-def test_a_large_variable_is_not_gone_through(loop, kind):
-    def train(_large):
-        for batch in islice(loop.loader, 3):
-            plain(loop, batch, 0)
-
-    train(None)
-    large = kind(range(1_000_000))
-    tracemalloc.start()
-    try:
-        train(large)
-        assert tracemalloc.get_traced_memory()[1] < 4_000_000
-    finally:
-        tracemalloc.stop()
+    assert set(train(Run(new_loader(socket), COUNTS))) == {"rate", "run"}
 
 
 class Sealed(torch.Tensor):
@@ -127,182 +109,36 @@ ODD = {
 
 
 @pytest.mark.parametrize("make", ODD.values(), ids=ODD)
-def test_batches_and_variables_may_be_anything(dataset, make):
+def test_a_batch_may_be_anything(socket, make):
     def collate(samples):
         return UserDict(x=torch.tensor([it["x"] for it in samples]), odd=make())
 
-    for run in (*LOOPS, prefetcher, preloader):
-        loop = Loop(EpochLoader(DataLoader(dataset, BATCH, collate_fn=collate)))
-        run(loop.loader, lambda batch, loop=loop, _odd=make(): plain(loop, batch, 0))  # noqa: B008
-        assert not loop.wrong_states(), run
+    judge(socket, epochs, COUNTS, batch_size=50, collate_fn=collate)
 
 
-def test_a_loop_may_run_with_any_mapping_for_its_variables(loop):
-    class Names:
-        def __getitem__(self, name):
-            return vars(self)[name]
-
-        def __setitem__(self, name, value):
-            vars(self)[name] = value
-
-    exec("for batch in loop.loader: plain(loop, batch, 0)", {"loop": loop, "plain": plain}, Names())
-    assert not loop.wrong_states()
-
-
-def test_a_loop_may_be_traced(dataset):
-    def trace(frame, *_):
-        return trace if "test_loops" in frame.f_code.co_filename else None
-
-    before = sys.gettrace()
-    sys.settrace(trace)
-    try:
-        for run in (*LOOPS, prefetcher, preloader):
-            assert not wrong_states(dataset, run, plain, (0, 4)), run
-    finally:
-        sys.settrace(before)
-
-
-def test_no_batch_is_kept_alive(loop):
-    batches, seen = endless(loop.loader), []
+def test_no_batch_is_kept_alive(socket):
+    batches, seen = endless(run := Run(new_loader(socket), MARKS)), []
     gc.disable()
     try:
         for _ in range(20):
-            plain(loop, batch := next(batches), 0)
+            plain(run, batch := next(batches))
             seen.append(weakref.ref(batch["x"]))
             assert not any(it() is not None for it in seen[:-1])
     finally:
         gc.enable()
 
 
-def test_backward_passes_may_run_on_several_threads(loop):
-    for batch in loop.loader:
-        in_parallel(torch.Tensor.backward, [loop.loss(batch) for _ in range(4)])
-        loop.step()
-    assert not loop.wrong_states()
-
-
-def test_an_optimizer_may_have_odd_weights_or_none(loop):
-    class Wrapper(torch.optim.Optimizer):
-        def __init__(self):
-            self.param_groups = None
-
-    weights = [torch.nn.UninitializedParameter(), torch.zeros(2, device="meta"), torch.eye(2).to_sparse()]
-    weights += [torch.zeros(2, dtype=torch.int8), torch.zeros(2, 2).t(), torch.tensor(1j).conj().imag]
-    _optimizers = torch.optim.SGD(weights), Wrapper()
-    for batch in loop.loader:
-        loop.save()
-        plain(loop, batch, 0)
-    assert not loop.wrong_states()
-
-
-def test_a_first_backward_pass_may_be_a_dry_run(loop):
-    for number, batch in enumerate(loop.loader):
-        if not number:
-            with FakeTensorMode(allow_non_fake_inputs=True):
-                (loop.model.weight * 2).sum().backward()
-            loop.optimizer.zero_grad()
-            loop.save()
-        plain(loop, batch, 0)
-    assert not loop.wrong_states()
-
-
-def test_a_recorded_backward_pass_has_no_checksum_in_it(loop):
-    def operations():
-        recorded = []
-
-        class Recorder(TorchDispatchMode):
-            def __torch_dispatch__(self, operation, _types, arguments=(), options=None):
-                recorded.append(operation)
-                return operation(*arguments, **options or {})
-
-        loop.optimizer.zero_grad()
-        with Recorder():
-            loop.model(torch.ones(1)).sum().backward()
-        return recorded
-
-    expected = operations()
-    for _ in islice(loop.loader, 1):
-        assert operations() == expected
-
-
-def test_a_debugger_may_fetch_a_batch_while_it_stands_in_a_frame(loop):
-    """Before Python 3.13 the frame then takes its variables back from the dictionary that a look fills."""
-    batches = iter(loop.loader)
-
-    def debugger(frame, event, _):
-        if event == "line":
-            plain(loop, next(batches), 0)
-        return debugger if frame.f_code is stopped.__code__ else None
-
-    def stopped(rate):
-        return rate
-
-    before = sys.gettrace()
-    sys.settrace(debugger)
-    try:
-        assert stopped(0.1) == 0.1
-    finally:
-        sys.settrace(before)
-
-
-def test_a_model_may_swap_its_weights_before_the_first_step(loop):
-    torch.__future__.set_swap_module_params_on_conversion(True)
-    try:
-        for batch in islice(loop.loader, 1):
-            loop.loss(batch).backward()
-            loop.model.load_state_dict(loop.model.state_dict())
-    finally:
-        torch.__future__.set_swap_module_params_on_conversion(False)
-
-
 @pytest.mark.filterwarnings("ignore:Dynamo does not know")
-def test_a_compiled_function_may_fetch_and_save(loop):
-    graphs = []
+def test_a_compiled_function_may_fetch_commit_and_save(socket):
+    graphs, loader, model = [], new_loader(socket), torch.nn.Linear(1, 1)
 
     @torch.compile(backend=lambda graph, _: graphs.append(graph.code) or graph)
-    def train(batches):
-        x = next(batches)["x"]
-        loop.loader.state_dict()
-        loop.model(x[:, None] / 100).mean().backward()
-        return x
+    def train(pairs):
+        batch, mark = next(pairs)
+        model(batch["x"][:, None] / 100).mean().backward()
+        loader.commit(mark)
+        return loader.state_dict()
 
-    batches = fetch_ahead(loop.loader, 1)
-    for _ in range(4):
-        loop.waiting = train(batches).tolist()
-        loop.step()
-    assert not loop.wrong_states()
+    pairs = fetch_ahead(loader.marked(), 1)
+    assert [json.loads(train(pairs)["dataset"])["start"] for _ in range(4)] == [8, 16, 24, 32]
     assert all("linear" in it or "getitem" in it for it in graphs), graphs
-
-
-PRIVATE_NAMES = {
-    "_current_graph_task_id": torch._C,
-    "_len_torch_dispatch_stack": torch._C,
-    "DisableTorchFunction": torch._C,
-    "_get_sequence_nr": torch.autograd,
-    "_disable_dynamo": torch,
-    "_engine_run_backward": torch.autograd,
-}
-
-
-@pytest.mark.parametrize("name", PRIVATE_NAMES)
-def test_pytorch_may_lack_a_private_name(up, name):
-    """It is gone for the package, from its import on. PyTorch itself needs it back."""
-    program = f"""
-import sys, torch, torch._dynamo
-owner, name = {PRIVATE_NAMES[name].__name__}, {name!r}
-hidden = getattr(owner, name)
-delattr(owner, name)
-from reshuffle.torch._steps import step_watch
-step_watch()
-def find(wanted):
-    if wanted != name or sys._getframe(1).f_globals["__name__"].startswith("reshuffle."):
-        raise AttributeError(wanted)
-    return hidden
-if owner is torch._C:
-    owner.__getattr__ = find
-else:
-    setattr(owner, name, hidden)
-from test_loops import *
-assert not wrong_states(Places({str(up(1).socket("w0"))!r}, tail="pad"), for_statement, accumulating, (0, 4))
-"""
-    subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parent, check=True)

@@ -446,7 +446,7 @@ def test_a_stateful_loader_that_shuffles_resumes(up, processes):
 def test_a_count_of_shuffled_samples_is_saved_only_at_the_end_of_an_epoch(dataset, processes):
     batches = iter(DataLoader(dataset, 10, shuffle=True, drop_last=True, **PROCESSES[processes]))
     next(batches)
-    with pytest.raises(reshuffle.Error, match="remove shuffle=True"):
+    with pytest.raises(reshuffle.Error, match="no shuffle=True"):
         dataset.state_dict(consumed=10)
     assert dataset.state_dict(consumed=10 + len(read(batches)))["start"] == 100
 
@@ -479,7 +479,25 @@ def test_the_checks_can_be_turned_off(up):
     dataset = open_dataset(up(1), check_reads=False)
     loader = DataLoader(dataset, BATCH, sampler=DistributedSampler(dataset, 2, 0), **FORK)
     assert [len(read(loader)) for _ in range(3)] == [51] * 3
-    assert dataset.state_dict(consumed=BATCH)["start"] == BATCH
+    with pytest.raises(reshuffle.Error, match="out of order"):
+        dataset.state_dict(consumed=BATCH)
+
+
+@pytest.mark.parametrize("check_reads", [False, True])
+@pytest.mark.parametrize("reader", ["inline", "fork", "by hand"])
+@pytest.mark.parametrize("batches", [1, 5])
+def test_a_count_of_bucketed_batches_is_refused(up, check_reads, reader, batches):
+    dataset = open_dataset(up(1), check_reads=check_reads, discard=False)
+    if not check_reads:
+        list(dataset)  # for the samples' lengths
+    buckets = [sorted(it) for it in BatchSampler(shuffled(SAMPLES), BATCH, drop_last=False)]
+    if reader == "by hand":
+        read(map(dataset.__getitems__, buckets), batches)
+    else:
+        read(DataLoader(dataset, batch_sampler=buckets, **PROCESSES[reader]), batches)
+    with pytest.raises(reshuffle.Error, match="out of order") as refusal:
+        dataset.state_dict(consumed=batches * BATCH)
+    assert "check_reads" not in str(refusal.value)
 
 
 class Counted:
@@ -748,20 +766,14 @@ def test_an_iterable_with_a_seed_for_each_rank_may_end_half_way(up, large_corpus
 
 
 @in_any_processes
-def test_short_passes_may_precede_training_unless_two_take_steps(large_dataset, processes):
-    loader, optimizer = DataLoader(large_dataset, 1, **processes), torch.optim.SGD([torch.zeros(1)])
-
-    def train(batches=None):
-        return read((batch for batch in loader if not optimizer.step()), batches)
-
+def test_one_short_pass_may_precede_training_and_a_third_raises(large_dataset, processes):
+    loader = DataLoader(large_dataset, 1, **processes)
     read(loader, 20)
-    train(20)
-    read(loader, 20)
-    assert train() == large_dataset.part.keys
+    assert read(loader) == large_dataset.part.keys
 
     large_dataset.set_epoch(1)
-    train(20)
-    train(20)
+    read(loader, 20)
+    read(loader, 20)
     with pytest.raises(reshuffle.EpochRepeated):
         read(loader, 20)
 
@@ -802,33 +814,61 @@ def test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way(up, la
     assert_two_ranks_go_on(up(1, corpus=large_corpus), tmp_path, stop_a_loop_half_way)
 
 
-def test_a_division_with_no_loader_raises_in_a_jobs_only_epoch(up):
-    socket = up(1).socket("w0")
+SHARES = {
+    "stride": lambda rank, length: range(rank, length, 2),
+    "block": lambda rank, length: range(rank * length // 2, (rank + 1) * length // 2),
+    "shuffled": lambda rank, length: shuffled(length)[rank::2],
+    "shuffled, less a last batch": lambda rank, length: shuffled(length)[rank:-14:2],
+}
+WHOLE_PASSES = {
+    "in order": lambda _, length: range(length),
+    "backwards": lambda _, length: range(length)[::-1],
+    "one seed": lambda _, length: shuffled(length),
+    "own seed": lambda rank, length: random.Random(rank).sample(range(length), length),
+}
 
-    def is_refused(rank):
-        dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S, local=(rank, 2))
-        dataset.set_epoch(0)
+
+def refused_by_hand(dataset, rank):
+    """The ways of reading that raise within their own epoch."""
+    refused = set()
+    for epoch, (name, indices) in enumerate((WHOLE_PASSES | SHARES).items()):
+        for _ in range(2):
+            with suppress(reshuffle.DividedTwice):  # of the epoch before
+                dataset.set_epoch(epoch)
         try:
-            read([dataset[index]] for index in shuffled(len(dataset))[rank::2])
+            read([dataset[index]] for index in indices(rank, len(dataset)))
         except reshuffle.DividedTwice:
-            return True
-        return False
-
-    assert any(in_parallel(is_refused, range(2)))
+            refused.add(name)
+    return refused
 
 
-def test_a_whole_pass_with_no_loader_may_begin_with_the_very_reads_of_a_division(up):
-    """So no read can raise on a division in a job's only epoch."""
-    socket = up(1).socket("w0")
+def test_a_division_with_no_loader_raises_in_a_jobs_only_epoch(up, large_corpus):
+    socket = up(1, corpus=large_corpus).socket("w0")
+    datasets = [Dataset(socket, tail="drop", timeout=PATIENCE_S, local=(rank, 2)) for rank in range(2)]
+    assert set.union(*in_parallel(lambda rank: refused_by_hand(datasets[rank], rank), range(2))) == set(
+        SHARES
+    )
 
-    def read_all(rank):
-        dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S, local=(rank, 2))
-        dataset.set_epoch(0)
-        order = shuffled(len(dataset))
-        keys = read([dataset[index]] for index in order[rank::2] + order[1 - rank :: 2])
-        assert sorted(keys) == sorted(dataset.part.keys[rank::2][: len(dataset)])
 
-    in_parallel(read_all, range(2))
+def divide_by_hand_in_a_group(rank, socket):
+    refused = refused_by_hand(Dataset(socket, tail="drop", timeout=PATIENCE_S), rank)
+    torch.distributed.all_gather_object(by_rank := [None] * 2, refused)
+    assert set.union(*by_rank) == set(SHARES)
+
+
+def test_a_division_with_no_loader_raises_across_machines(up, large_corpus, tmp_path):
+    cluster = up(2, corpus=large_corpus)
+    run_group(tmp_path, divide_by_hand_in_a_group, [cluster.socket(name) for name in cluster.workers])
+
+
+def test_a_division_that_only_its_end_shows_is_logged_as_the_dataset_goes(up, large_corpus, caplog):
+    cluster = up(2, corpus=large_corpus)
+    cluster.epoch(0)
+    dataset = open_dataset(cluster)
+    for index in shuffled(len(dataset))[::2]:
+        dataset[index]
+    del dataset
+    assert "read only 1 in 2" in caplog.text
 
 
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):

@@ -336,10 +336,20 @@ def test_a_survivor_with_no_process_group_validates_on_the_whole_split(up, corpu
 def test_a_lone_member_validates_on_its_part_while_a_removed_one_reads_on(up, corpus, tmp_path):
     split = write_split(tmp_path / "corpus", 12)
     cluster = up(2, "--validation", "val")
-    cluster.epoch(0)
+    in_parallel(lambda name: Dataset(cluster.socket(name), tail="pad").set_epoch(0), cluster.workers)
     leave_only(cluster, "w0")
     datasets = [ValidationDataset(cluster.socket(name), timeout=PATIENCE_S) for name in ("w0", "w1")]
     assert sorted(key for it in datasets for key in keys_in(DataLoader(it, 4))) == sorted(split)
+
+
+def test_a_removed_machine_that_does_not_train_leaves_the_split_to_the_lone_member(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 12)
+    cluster = up(2, "--validation", "val")
+    cluster.epoch(0)
+    leave_only(cluster, "w0")
+    wait_until(lambda: cluster.connect("w1").job(PATIENCE_S).members == ["w0"], "w1 has heard of its removal")
+    with pytest.raises(reshuffle.Removed, match="validates on the whole split"):
+        len(ValidationDataset(cluster.socket("w1"), timeout=PATIENCE_S))
 
 
 def validate_before_the_other_machine_is_removed(_rank, socket):

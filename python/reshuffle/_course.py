@@ -23,6 +23,8 @@ class Pass:
     """Whether the program has asked for it with `set_epoch`."""
     tallies: list[Tally] = field(default_factory=list)
     is_read_through: bool = False
+    ran_out_after: int = 0
+    """Its batches, once an iterator has been asked for one more."""
     may_be_a_look: bool = False
     """Whether it is so short a rest that a look at the first batches reads it through."""
     is_ended: bool = False
@@ -196,16 +198,16 @@ class Course:
         self.current.start = start
         self.commits = Commits(start, self.commits.step_batches)
 
-    def hand_out(self, tally: Tally, mark: Mark, *, is_marked: bool, has_failed: bool) -> None:
+    def hand_out(self, tally: Tally, mark: Mark, *, has_failed: bool) -> None:
         current = self.current
         tally.add(mark, has_failed=has_failed)
         self._has_handed_out = True
         # Marks run on across passes, so their loop need not know where one ends.
-        if is_marked or mark.epoch <= self._read_epoch:
+        if tally.is_marked or mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
             is_short_rest = tally.attempts <= PEEK_BATCHES and current.start.is_mid_epoch
-            current.may_be_a_look = is_short_rest and not is_marked
+            current.may_be_a_look = is_short_rest and not tally.is_marked
             current.is_read_through, self._read_epoch = True, mark.epoch
 
     def run_out(self, ended: Pass) -> None:
@@ -213,7 +215,7 @@ class Course:
         self._has_left |= ended is self.current and not self.is_led
 
     def saved(self) -> Saved:
-        if self._has_handed_out and not self.is_told and (untold := self._untold()):
+        if self._has_handed_out and not self.is_told and (untold := self.untold()):
             return untold
         position, step = self.position, self.commits.step_batches
         owes_read = self._read_epoch >= position.next_epoch
@@ -235,7 +237,8 @@ class Course:
         self._has_left = self._awaits_loop = saved.has_left
         self.commits.step_batches = saved.step_batches
 
-    def _untold(self) -> Saved | None:
+    def untold(self) -> Saved | None:
+        """The state that says only what has been handed out. None if nothing has."""
         tallies = [it.furthest for it in (self._previous, self.current) if it and it.furthest.count]
         if not tallies:
             return None

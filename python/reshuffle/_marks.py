@@ -40,7 +40,8 @@ Stage = Callable[[Iterator[Pair]], Iterable[Pair]]
 class Tally:
     """Counts what one iterator has handed out, and turns a count of that into a mark."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_marked: bool = False) -> None:
+        self.is_marked = is_marked
         self.count = 0
         """The batches handed out. Those that raised are left out."""
         self.is_open = True
@@ -163,7 +164,7 @@ class Staged:
         return batches
 
     def through(self, *stages: Stage) -> "Staged":
-        return Staged(self.loader, (*self._stages, *stages))
+        return type(self)(self.loader, (*self._stages, *stages))
 
     def marked(self) -> Iterator[Pair]:
         pairs: Iterator[Pair] = self.loader.marked()

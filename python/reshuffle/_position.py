@@ -93,6 +93,8 @@ class Saved:
     """Whether the loop may have counted that epoch as done."""
     step_batches: int = 0
     """How many batches a commit covers, if the loop accumulates."""
+    had_group: bool = False
+    """Whether a process group on several machines saved it. In mid-epoch the dataset's state says so."""
     untold: dict[str, Any] | None = None
     """What had been handed out, if nothing was committed. The position then means nothing."""
     ranks: list[dict[str, Any]] | None = None

@@ -82,12 +82,15 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """The job, once the worker has heard of it."""
         return self._await(Worker.job)
 
-    def _job_if_alone(self) -> Job | None:
-        """The job, if this worker is its only member. A single trainer has no process group to say so."""
-        # The caller's timeout holds, but a worker needs a moment to answer.
-        turn_s = STARTUP_TIMEOUT_S if self._timeout is None else min(self._timeout + 1, STARTUP_TIMEOUT_S)
-        job = self._await(Worker.job, turn_s)
-        return job if job.members == [self._await(Worker.name, turn_s)] else None
+    def _job_in_time(self) -> Job:
+        return self._await(Worker.job, self._short_turn_s())
+
+    def _is_only_member(self, job: Job) -> bool:
+        return job.members == [self._await(Worker.name, self._short_turn_s())]
+
+    def _short_turn_s(self) -> float:
+        """Keeps a wait within the caller's timeout, but gives a worker a moment to answer."""
+        return STARTUP_TIMEOUT_S if self._timeout is None else min(self._timeout + 1, STARTUP_TIMEOUT_S)
 
     def _await(self, ask: Callable[[Worker, float], A | None], turn_s: float | None = None) -> A:
         """Waits as long as for an epoch, since a worker may be paused or restart at any point of a run."""

@@ -1,9 +1,10 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
+import logging
 import os
 import weakref
 import zlib
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from types import FrameType
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
-from reshuffle import DividedTwice, EpochRepeated, Error
+from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown
 from reshuffle._course import PEEK_BATCHES
 from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
@@ -29,6 +30,8 @@ from reshuffle.torch._loader import (
 from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
+
+log = logging.getLogger("reshuffle")
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -48,6 +51,8 @@ class Order(NamedTuple):
     is_shuffled: int
     last_batch: int
     """The size under which it leaves out a last batch."""
+    batch_size: int
+    """0 if its batches may take any number of samples."""
     generation: int
 
 
@@ -84,9 +89,12 @@ class Turn:
     generation: int
     epoch: int
     length: int
-    rank_counts: Collection[int]
+    rank_counts: tuple[int, int]
+    """In the job, and on this machine."""
     group: Any
     has_other_ranks: bool
+    lease: int
+    local_rank: int
     is_read_through: bool = False
     """Whether a pass over most of the samples has run out."""
     long_passes: int = 0
@@ -109,7 +117,7 @@ class ReadChecks:
         """If not, only the order of the reads is followed, for `check_resumable`."""
         self._samples_read = Shared(Count(0, 0))
         self._passes_read = Shared(Count(0, 0))
-        self._order = Shared(Order(0, 0, 0))
+        self._order = Shared(Order(0, 0, 0, 0))
         self._share = Shared(NO_SHARE)
         self._has_run_out = Shared(Count(0, 0))
         # One more than each, so that 0 is none.
@@ -142,6 +150,15 @@ class ReadChecks:
         finally:
             self._share.set(NO_SHARE)
 
+    def report_last_epoch(self, pid: int) -> None:
+        """Logs a division that shows only now that the dataset is gone, when no caller is left."""
+        if self._turn and pid == os.getpid():
+            self._turn.has_other_ranks = False
+            try:
+                self.check_finished_epoch()
+            except DividedTwice as error:
+                log.error("%s", error)
+
     def current_fetch(self) -> Fetch | None:
         return self._finder.current_fetch()
 
@@ -167,9 +184,8 @@ class ReadChecks:
 
         PyTorch drops the errors of a pass that was abandoned, so this reaches only one that goes on.
         """
-        if not (self.is_on and fetch and get_worker_info()):
-            return
-        if self._places.setdefault(fetch.fetcher, place) != place:
+        has_moved = fetch and self._places.setdefault(fetch.fetcher, place) != place
+        if has_moved and self.is_on and get_worker_info():
             raise EpochRepeated(
                 "this pass began before set_epoch(), and its processes have read ahead in the epoch before, "
                 "so those batches would be trained on in place of this one's. To fix it, make a new iterator "
@@ -183,7 +199,7 @@ class ReadChecks:
         if not len(indices) or ((process := get_worker_info()) and process.id > 0):
             return
         current = self._pass(fetch, length, generation)
-        is_new = current.samples == 0
+        before = current.samples
         current.add([int(index) % length for index in indices], fetch and fetch.request)
         if isinstance(current, LoaderPass):
             self._record_order(current)
@@ -193,17 +209,35 @@ class ReadChecks:
             if shared := current.loader.shared_batch_size:
                 shared.set(Count(current.batch_size, generation))
             _check_coverage(current)
-            if is_new:
+            if not before:
                 self._check_split(current.loader, epoch)
                 self._check_wrapper_length(fetch.fetcher.dataset, length)
             # An EpochLoader sees what the trainer takes, and so judges repeats itself.
             if current.loader.framework == EPOCH_LOADER:
                 return
+        elif isinstance(current, DirectPass) and not get_worker_info():
+            self._check_direct_share(current, before)
         self._record_share(current)
         self._check_repeat(current, epoch)
 
     def is_read_in_batches(self, generation: int) -> bool:
         return self._order.get().generation == generation
+
+    def is_whole_batches(self, consumed: int, generation: int) -> bool:
+        size = self._order.get().batch_size if self.is_read_in_batches(generation) else 0
+        return not consumed or bool(size and consumed % size == 0)
+
+    def check_loaders_count(self, place: object, *, is_overruled: bool) -> None:
+        """Raises if a StatefulDataLoader is saving, unless its count is overruled just if it is stale."""
+        iterator = current_iterator()
+        fetcher = getattr(iterator, "_dataset_fetcher", None)
+        if fetcher is None or getattr(iterator, "_finished", False) or not iterator._num_yielded:
+            return
+        if is_overruled != (self._places.get(fetcher, place) != place):
+            raise PositionUnknown(
+                "the loader has not read this dataset since set_epoch(), so its state cannot say which epoch "
+                "its count is of. To fix it, save before set_epoch(), or once the loader has read a sample"
+            )
 
     def check_resumable(self, consumed: int, length: int, generation: int) -> None:
         """Raises unless the reads were from the front, since a count does not say which others remain."""
@@ -313,7 +347,7 @@ class ReadChecks:
             if share.samples and ranks > 1 and abs(share.samples - share.length / ranks) < share.margin:
                 if turn.has_other_ranks and has_process_group():
                     lowest = [it - 1 for it in self._share_lowest.get() if it]
-                    suspicion = Suspicion(ranks, lowest, share.order if is_odd else None, generation)
+                    suspicion = Suspicion(ranks, lowest, share.order if is_odd else None, str(generation))
                     suspicion.publish()
                     return suspicion
                 if is_odd:
@@ -321,11 +355,32 @@ class ReadChecks:
                     raise only_a_share(ranks)
         return None
 
+    def _check_direct_share(self, current: DirectPass, before: int) -> None:
+        """Raises once a loop with no loader has read what no other rank has. Nothing shows where it ends."""
+        turn = self._turn
+        for ranks in set(turn.rank_counts) - {1} if turn else ():
+            if not (turn and (point := current.has_just_read_a_share(ranks, before))):
+                continue
+            occasion = f"{turn.epoch}-{current.generation}-{point}"
+            suspicion = Suspicion(ranks, current.lowest_indices, None, occasion)
+            is_local = ranks == turn.rank_counts[1]
+            if turn.has_other_ranks and has_process_group():
+                suspicion.publish()
+                is_divided = suspicion.is_confirmed(turn.group)
+            else:
+                is_divided = current.is_share_of(turn.local_rank * is_local, ranks)
+                if is_local and not is_divided and current.is_scattered():
+                    is_divided = suspicion.is_confirmed_locally(turn.lease, turn.local_rank)
+            if is_divided:
+                self._share.set(NO_SHARE)
+                raise only_a_share(ranks)
+
     def _record_order(self, current: LoaderPass) -> None:
         loader = current.loader
         is_shuffled = current.is_shuffled() or not (loader.takes_turns or current.processes == 1)
         last_batch = current.batch_size if loader.drops_last else 1
-        self._order.set(Order(is_shuffled, last_batch, current.generation))
+        batch_size = 0 if loader.is_iterable else loader.batch_size or 0
+        self._order.set(Order(is_shuffled, last_batch, batch_size, current.generation))
 
     def _record_share(self, current: DirectPass | LoaderPass) -> None:
         samples, margin = current.samples_of_all_processes, current.batch_size * current.processes

@@ -12,12 +12,13 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Slice, Worker
-from reshuffle.torch import _state
+from reshuffle import Error, Job, Progress, Slice, Worker
+from reshuffle._position import Saved
+from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._loader import current_iterator, is_accelerates_own_count
+from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -46,14 +47,6 @@ class Cursor(NamedTuple):
         return self.lease != 0
 
 
-class LastRead(NamedTuple):
-    """By a loader, in this process. If reads are not checked, it may be anyone's."""
-
-    place: object
-    """Names the epoch and the start."""
-    fetcher: "weakref.ref[Any] | None"
-
-
 class Dataset(WorkerDataset[T]):
     """This rank's samples for the epoch last given to `set_epoch`, already shuffled and already divided.
 
@@ -77,6 +70,7 @@ class Dataset(WorkerDataset[T]):
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
         check_reads: Raises `DividedTwice` if a sampler or a framework divides the dataset again, and
             `EpochRepeated` on a second pass with no new `set_epoch`. Turn it off if you mean to do either.
+            `state_dict` still refuses a count of samples that were read out of order.
     """
 
     def __init__(
@@ -113,15 +107,25 @@ class Dataset(WorkerDataset[T]):
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
-        self._last_read: LastRead | None = None
+        # The epoch and the start at which this process last read.
+        self._last_read: object = None
+        self._was_read_as_a_batch = False
+        # The generation in which the length was last asked for.
+        self._measured_at = 0
         # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
         self._asked_epoch: int | None = None
         self._is_beginning = False
+        # The state that an `EpochLoader` has loaded, until its epoch is set.
+        self._loader_resumes: Saved | None = None
+        # Whether this epoch was resumed from a count that other ranks may not share.
+        self._may_differ = False
+        self._epoch_with_members: int | None = None
         self._accelerate_count: int | None = None
         self._group = group
         if elastic:
             waits_for_members[id(self)] = self
         self._learn_ranks(group)
+        weakref.finalize(self, self._checks.report_last_epoch, os.getpid())
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
         """Waits until every machine holds its slice of this epoch. Every rank calls it before iterating.
@@ -145,17 +149,32 @@ class Dataset(WorkerDataset[T]):
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
         suspicion = self._checks.check_finished_epoch()
+        # With no process group and no names, only the job says who else reads an epoch that has begun.
+        if members is not None:
+            self._epoch_with_members = epoch
+        is_told = ranks.by_worker or epoch == self._epoch_with_members
+        is_joining = not is_told and (saved or not self._cursor.get().has_epoch)
+        resumes = bool(saved or self._loaded_state or self._loader_resumes)
+        begun = self._job_in(epoch) if is_joining and (self._elastic or resumes) else None
+        takes_all = bool(begun and self._elastic and resumes and self._is_only_member(begun))
         if members is None and self._elastic:
-            members = ranks.by_worker or self._lone_survivor(epoch, saved)
+            members = begun.members if begun and takes_all else ranks.by_worker
         if members is not None:
             members = sorted(members)
             ranks.check_membership(epoch, members)
         checkpoint, state = self._resume_point(saved, epoch, members)
         if self._elastic and ranks.by_worker:
-            start = state["start"] if state and self._tail != "uneven" else 0
-            check_ranks_agree((epoch, checkpoint, start), self._group)
+            is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
+            check_ranks_agree((epoch, checkpoint, state["start"] if state and is_common else 0), self._group)
+        ranks.check_equal(self._tail)
         worker = self._worker()
         watch = MembershipWatch(worker, ranks, is_named=members is not None)
+
+        def on_wait(progress: Progress) -> None:
+            watch(progress)
+            if takes_all:
+                _survivors.check_ranks_resume(progress, self._timeout)
+
         part = worker.epoch(
             epoch,
             self._timeout,
@@ -164,11 +183,19 @@ class Dataset(WorkerDataset[T]):
             early_start=self._early_start,
             first_position=int(state["start"]) * ranks.local_ranks if state else 0,
             progress=ranks.local_rank == 0,
-            on_wait=watch,
+            on_wait=on_wait,
         )
         ranks.check_membership(epoch, part.members)
+        if begun:
+            _survivors.check_others_read_on(
+                self._socket, begun, part, is_elastic=self._elastic, resumes=resumes
+            )
+            if self._has_lost_its_group() and len(part.members) > 1:
+                raise _survivors.others_may_be_lost(part)
+        _survivors.note_slice(self._socket, part)
 
-        start = _state.start_in(state, self._division(part)) if state else 0
+        start = self._start_in(state, part)
+        self._loader_resumes = None
         self._loaded_state, self._resumed_from = None, saved
         self._report_tail(part)
         self._slice = part
@@ -176,14 +203,19 @@ class Dataset(WorkerDataset[T]):
         if suspicion and suspicion.is_confirmed(self._group):
             raise only_a_share(suspicion.ranks)
 
-    def _lone_survivor(self, epoch: int, saved: _state.State | None) -> list[str] | None:
-        """This worker, if it is to resume by itself an epoch that may have been divided among more.
+    def _job_in(self, epoch: int) -> Job | None:
+        job = self._job_in_time()
+        return job if job.epoch == epoch else None
 
-        Any other epoch gets the job's members unasked, and a request that names none outlasts their change.
-        """
-        is_resuming = saved or not self._cursor.get().has_epoch
-        job = self._job_if_alone() if is_resuming else None
-        return job.members if job and job.epoch == epoch else None
+    def _has_lost_its_group(self) -> bool:
+        """Whether a process group on several machines saved the loaded state, and this rank is in none."""
+        machines = len((self._loaded_state or {}).get("local_ranks", ()))
+        had_group = machines > 1 or bool(self._loader_resumes and self._loader_resumes.had_group)
+        return had_group and self._needs_group
+
+    def _start_in(self, state: _state.State | None, part: Slice) -> int:
+        self._may_differ = bool(state and _state.is_by_rank(state))
+        return _state.start_in(state, self._division(part), self._rank_name(part.worker)) if state else 0
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
@@ -224,22 +256,29 @@ class Dataset(WorkerDataset[T]):
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
         self._checks.check_length()
+        self._measured_at = self._generation
         if not self._cursor.get().has_epoch and self._tail != "uneven":
             return self._whole_length()
         part, start = self._current()
         return max(0, len(self._positions(part)) - start)
 
     def __getitem__(self, index: int) -> T:
+        self._was_read_as_a_batch = False
         return self._read([index])[0]
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
         # Call a subclass's own __getitem__, which DataLoader would bypass since it prefers this method.
-        if type(self).__getitem__ is not Dataset.__getitem__:
-            return [self[index] for index in indices]
-        return self._read(indices)
+        is_overridden = type(self).__getitem__ is not Dataset.__getitem__
+        items = [self[index] for index in indices] if is_overridden else self._read(indices)
+        self._was_read_as_a_batch = True
+        return items
 
     def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
-        """Where this rank stands. Under "drop" and "pad", one rank's state serves for all.
+        """Where training stands. Call it on all ranks at once, and any rank's state serves for all.
+
+        The ranks compare their counts, for which a call may wait some seconds. On one rank alone, a whole
+        number of the DataLoader's batches says that every rank has taken as many. Any other count then gives
+        a state that only this rank can load.
 
         Its "resume_at" is the first epoch with anything left to read. Asking again for one that is over
         would fetch a slice for nobody.
@@ -259,12 +298,17 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        if consumed is None and self._is_asked_by_an_earlier_pass(part, start):
-            consumed = 0
-        length = len(self._positions(part))
+        division, length = self._division(part), len(self._positions(part))
+        if consumed is None:
+            return _state.saved(division, start, 0 if self._is_unread(part, start) else None, length)
         if consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
-        return _state.saved(self._division(part), start, consumed, length)
+        if not (self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()):
+            return _state.saved(division, start, consumed, length)
+        is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
+        rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
+        own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
+        return _counts.state_of_group(division, own, self._group)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -285,7 +329,7 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
-            self._start_at(part, _state.start_in(state, self._division(part)))
+            self._start_at(part, self._start_in(state, part))
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
@@ -317,7 +361,8 @@ class Dataset(WorkerDataset[T]):
     def _begin(self, epoch: int, state: _state.State | None, is_own: bool) -> dict[str, Any]:
         """Sets the epoch for an `EpochLoader`, and returns the state before its first sample."""
         if state:
-            self._loaded_state = _state.loaded(state)
+            own = _state.for_ranks(state, {self._rank_name(): state["trained"]}) if is_own else state
+            self._loaded_state = _state.loaded(own)
         self._is_beginning = True
         try:
             self.set_epoch(epoch)
@@ -327,9 +372,9 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         return _state.saved(self._division(part), start, 0, len(self._positions(part)))
 
-    def _rank_name(self) -> str:
+    def _rank_name(self, worker: str | None = None) -> str:
         """Names this rank by the samples that it gets, which its number in a process group does not fix."""
-        return f"{self._await(Worker.name)}/{self._ranks.local_rank}"
+        return f"{worker or self._await(Worker.name)}/{self._ranks.local_rank}"
 
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
@@ -356,22 +401,28 @@ class Dataset(WorkerDataset[T]):
             state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
 
-    def _is_asked_by_an_earlier_pass(self, part: Slice, start: int) -> bool:
-        """Whether a StatefulDataLoader is about to save a count that is of the epoch before."""
-        last = self._last_read
-        if last is None or last.place == (part.epoch, part.checkpoint, start):
+    def _is_unread(self, part: Slice, start: int) -> bool:
+        """Whether this process has read an earlier epoch, and nothing of this one.
+
+        A StatefulDataLoader still has that epoch's count then, which the dataset's state must overrule.
+        """
+        last, place = self._last_read, (part.epoch, part.checkpoint, start)
+        if last is None or torch.utils.data.get_worker_info():
             return False
-        fetcher = getattr(current_iterator(), "_dataset_fetcher", None)
-        return fetcher is not None and (
-            last.fetcher() is fetcher if last.fetcher else fetcher.dataset is self
-        )
+        is_unread = last != place and not self._checks.is_read_in_batches(self._generation)
+        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
+        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
+        self._checks.check_loaders_count(place, is_overruled=is_unread)
+        return is_unread
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
         ranks, length = self._ranks, len(self._positions(part)) - start
         counts = ranks.total(len(part.members)), ranks.local_ranks
-        turn = Turn(self._generation, part.epoch, length, counts, self._group, bool(ranks.by_worker))
-        self._checks.start(turn)
+        group = self._group, bool(ranks.by_worker)
+        self._checks.start(
+            Turn(self._generation, part.epoch, length, counts, *group, part.lease, ranks.local_rank)
+        )
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 
@@ -398,8 +449,7 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         place = part.epoch, part.checkpoint, start
         self._checks.check_one_epoch(fetch, place)
-        if fetch:
-            self._last_read = LastRead(place, fetch and weakref.ref(fetch.fetcher))
+        self._last_read = place
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
@@ -428,7 +478,7 @@ class Dataset(WorkerDataset[T]):
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _report_tail(self, part: Slice) -> None:
-        """Logs what this rank drops or repeats, and warns if that is more than one sample."""
+        """Logs what this rank drops or repeats."""
         own = self._positions(part)
         if len(own) and not len(part):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
@@ -436,9 +486,3 @@ class Dataset(WorkerDataset[T]):
             log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)
         if repeated := len(own.repeated()):
             log.info("epoch %d: this rank repeats %d samples as padding", part.epoch, repeated)
-        if max(dropped, repeated) > 1:
-            warnings.warn(
-                f"machines have equal slices but unequal numbers of ranks, so tail={self._tail!r} makes this "
-                f"rank {self._tail} {max(dropped, repeated)} samples an epoch; give each the same number",
-                stacklevel=3,
-            )

@@ -33,7 +33,7 @@ class _Sampler:
     """Gives a loader a `sampler`, since that is what frameworks tell of each epoch."""
 
     def __get__(self, loader: "EpochLoader | None", _owner: object) -> Any:
-        return self if loader is None else SimpleNamespace(set_epoch=loader.set_epoch)
+        return self if loader is None else SimpleNamespace(set_epoch=loader._set_epoch)
 
 
 class EpochLoader:
@@ -55,6 +55,7 @@ class EpochLoader:
         "call loader.commit(n) after the optimizer's step, in `for n, batch in enumerate(loader, 1)`, and "
         "loader.commit(0) before the loop if it may save before its first step"
     )
+    _to_load = "call loader.load_state_dict(state, untrained=k)"
 
     def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
         self._loader, self._reader = loader, SpanReader(loader, dp_rank)
@@ -70,7 +71,10 @@ class EpochLoader:
         self._gathered: Saved | None = None
         # In a pickled copy, the state of an original that had no commit.
         self._untold: Saved | None = None
+        # The iterator for which `len` was only a hint.
         self._hinted: Tally | None = None
+        # The last epoch that the program has named itself, and not a framework through `sampler`.
+        self._named_epoch: int | None = None
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -147,6 +151,7 @@ class EpochLoader:
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
         self.dataset._take_asked_epoch()
+        self.dataset._loader_resumes = saved
         self._load(saved)
 
     @property
@@ -165,6 +170,10 @@ class EpochLoader:
         Call it to jump, after a pass that stopped early, and before each pass if gradients carry over from
         one epoch to the next. After `load_state_dict`, the saved epoch goes on from the saved batch.
         """
+        self._named_epoch = epoch
+        self._set_epoch(epoch)
+
+    def _set_epoch(self, epoch: int) -> None:
         self.dataset._take_asked_epoch()
         commits = self._course.commits
         self._course.set_epoch(operator.index(epoch))
@@ -181,6 +190,7 @@ class EpochLoader:
                 self._lengths.check_start(self._pass_length(self._open_pass()), is_asking=True)
         elif self._is_checked:
             self._lengths.note_whole()
+            self._check_last_step()  # a prefetcher may have run out before the loop first asks
         return self._reader.epoch_batches
 
     def next_pass_length(self) -> int:
@@ -247,6 +257,8 @@ class EpochLoader:
 
     def _mark_in_hand(self) -> Mark:
         tally = self._course.current.furthest
+        if tally.is_marked:
+            raise PositionUnknown("a stage may have read ahead; commit the batch's mark or count instead")
         if not tally.count:
             raise miscounted(1, 0)
         return tally.mark(tally.count)
@@ -276,10 +288,10 @@ class EpochLoader:
         return self.dataset._checks.is_on and not self._is_led
 
     def _iterate(self, *, is_marked: bool) -> Batches:
-        tally = self.latest_tally = Tally()
-        return _CountedBatches(self._read_pass(tally, is_marked), tally)
+        tally = self.latest_tally = Tally(is_marked=is_marked)
+        return _CountedBatches(self._read_pass(tally), tally)
 
-    def _read_pass(self, tally: Tally, is_marked: bool) -> Generator[Any, None, None]:
+    def _read_pass(self, tally: Tally) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         course, current = self._course, self._open_pass()
         length = self._pass_length(current)
@@ -294,20 +306,24 @@ class EpochLoader:
             for span in map(self._open_span, epochs):
                 with closing(self._attempts(span)) as batches:
                     for number in range(1, len(span) + 1):
-                        self._check_may_go_on(current, tally, skips=epochs.start > current.start.epoch)
+                        self._check_may_go_on(current, tally, epochs, length)
                         batch, mark = next(batches), course.mark(span, number)
                         has_failed = isinstance(batch, Failure)
-                        course.hand_out(tally, mark, is_marked=is_marked, has_failed=has_failed)
+                        course.hand_out(tally, mark, has_failed=has_failed)
                         if mark.is_last:
                             _read_through.add(self._samples())
-                        yield (batch, mark) if is_marked and not has_failed else batch
+                        yield (batch, mark) if tally.is_marked and not has_failed else batch
         finally:
             tally.is_open = False
         course.run_out(current)
         if goes_by_length and current is course.current:
-            latest = course.commits.latest
-            committed = latest.batches if latest and latest.epoch == current.epoch else 0
-            self._lengths.check_end(length, committed, course.commits.step_batches)
+            current.ran_out_after = length
+            self._check_last_step()
+
+    def _check_last_step(self) -> None:
+        current, commits = self._course.current, self._course.commits
+        committed = commits.latest.batches if commits.latest and commits.latest.epoch == current.epoch else 0
+        self._lengths.check_end(current.ran_out_after, committed, commits.step_batches)
 
     def _open_pass(self) -> Pass:
         self._follow_dataset()
@@ -341,12 +357,12 @@ class EpochLoader:
         passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
         return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 
-    def _check_may_go_on(self, current: Pass, tally: Tally, *, skips: bool) -> None:
+    def _check_may_go_on(self, current: Pass, tally: Tally, epochs: range, length: int) -> None:
         if current is not self._course.current:
             raise _overtaken()
         if tally.attempts == PEEK_BATCHES and self.dataset._checks.is_on:
             others = [it.attempts for it in current.tallies if it.attempts > PEEK_BATCHES]
-            if skips or is_repeat(len(others), sum(others), self._pass_length(current)):
+            if epochs.start > current.start.epoch or is_repeat(len(others), sum(others), length):
                 raise epoch_repeated(current.epoch, f"{EPOCH_LOADER.to_set_epoch}, or look with peek(n)")
 
     def _samples(self) -> tuple[str, str, int]:
@@ -377,7 +393,9 @@ class EpochLoader:
         if not (epoch is None or self._is_led or (start and epoch < start.epoch)):
             course = copy.copy(course)
             course.set_epoch(epoch)
-        return self._untold or course.saved()
+        saved = self._untold or course.saved()
+        had_group = len(self.dataset._ranks.per_worker) > 1 and not saved.position.is_mid_epoch
+        return replace(saved, had_group=had_group)
 
     def _saved_for_ranks(self) -> Saved:
         saved, gathered = self._saved(), self._gathered
@@ -403,8 +421,8 @@ class EpochLoader:
         return PositionUnknown(
             f"{untold['batches']} batches of the pass had been handed out when this state was saved, and "
             f"nothing said which were trained on. To fix it, {self._to_commit}. To load this state anyway, "
-            "call loader.load_state_dict(state, untrained=k), where the last k batches had not reached the "
-            "weights: 0 just after a plain loop's step, and more if gradients waited or a wrapper read ahead"
+            f"{self._to_load}, where the last k batches had not reached the weights: 0 just after a plain "
+            "loop's step, and more if gradients waited or a wrapper read ahead"
         )
 
 

@@ -82,6 +82,8 @@ class DirectPass(Pass):
         self._times_read = bytearray(length)
         self._samples_read_again = 0
         self._last_read: int | None = None
+        # The reads since the last whole round, such as one for the samples' lengths.
+        self._in_round, self._round_samples = bytearray(length), 0
 
     def add(self, indices: Sequence[int], _request: object) -> None:
         for index in indices:
@@ -92,6 +94,10 @@ class DirectPass(Pass):
                 self._add_index(index)
             self._samples_read_again += times == 1
             self._times_read[index] = min(times + 1, 2)
+            self._round_samples += not self._in_round[index]
+            self._in_round[index] = 1
+            if self._round_samples == self.length:
+                self._in_round, self._round_samples = bytearray(self.length), 0
 
     def samples_trained_on(self) -> int:
         """0 for a peek, which is half of the samples or fewer."""
@@ -105,15 +111,35 @@ class DirectPass(Pass):
         """Whether these reads, if no more follow, could be one rank's share of the dataset."""
         return self.samples > 4 * PEEK_BATCHES
 
+    def has_just_read_a_share(self, ranks: int, before: int) -> int:
+        """How much of one rank's share the reads have come to since there were `before`, or 0.
+
+        That is all of it, or in a long one also three quarters, since the loop may drop a last batch.
+        """
+        share = self.length // ranks
+        points = (3 * share // 4, share) if share >= 3 * LOWEST_INDICES else (share,)
+        return next((it for it in points if before < it <= self.samples and self.may_be_a_share()), 0)
+
+    def is_share_of(self, rank: int, ranks: int) -> bool:
+        """Whether the reads are that rank's by a stride or by blocks. A first block could be a whole pass."""
+        if self._has_gone_back:
+            return False
+        is_block = self._stride == 1 and not self.is_scattered()
+        starts_there = rank > 0 and abs(self.first_indices[0] - rank * self.length / ranks) <= rank
+        return self._stride == ranks or (is_block and starts_there)
+
     def belies(self, consumed: int, generation: int) -> bool:
         """Whether so many samples have been read, but not the first so many."""
-        return generation == self.generation and consumed <= self.samples and 0 in self._times_read[:consumed]
+        has_read_as_many = generation == self.generation and consumed <= self._round_samples
+        return has_read_as_many and 0 in self._in_round[:consumed]
 
 
 class Asked:
     """The indices that a loader has asked for, and whether those were read. A wrapper may map them anew."""
 
     def __init__(self) -> None:
+        self.has_gaps = False
+        """Whether a batch has passed over samples, as one from a bucket or a filter does."""
         self._is_ascending = True
         self._last = -1
         self._requests = self._indices = self._missed = 0
@@ -128,6 +154,7 @@ class Asked:
         for index in indices:
             self._is_ascending &= index > self._last
             self._last = index
+        self.has_gaps |= bool(indices) and max(indices) - min(indices) >= len(indices)
         self._requests += 1
         self._indices += len(indices)
         self._missed += len(self._unread)
@@ -173,7 +200,7 @@ class LoaderPass(Pass):
 
     def is_shuffled(self) -> bool:
         """Not if the loader asks in order, and the dataset only reads others besides, as for mixup."""
-        return self._has_gone_back and not self._asked.is_read_in_order()
+        return self._asked.has_gaps or (self._has_gone_back and not self._asked.is_read_in_order())
 
     def samples_trained_on(self) -> int:
         """0 for a peek. Half of the epoch for what could equally be a peek or a whole pass."""

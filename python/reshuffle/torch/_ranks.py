@@ -9,7 +9,7 @@ from typing import Any
 
 import torch.distributed as dist
 
-from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
+from reshuffle import Error, Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -57,6 +57,18 @@ class Ranks:
     def total(self, members: int) -> int:
         """How many ranks there are on all workers."""
         return sum(self.by_worker.values()) if self.by_worker else members * self.local_ranks
+
+    def check_equal(self, tail: str) -> None:
+        """Raises if equal steps on all ranks would take many samples to be dropped or repeated."""
+        if tail != "uneven" and self.by_worker and len(set(self.per_worker)) > 1:
+            (few, fewest), *_, (many, most) = sorted(self.by_worker.items(), key=lambda it: it[1])
+            raise Error(
+                f"every machine gets an equal slice, but they have unequal numbers of ranks ({few} has "
+                f"{fewest} and {many} has {most}), so tail={tail!r} would leave out or repeat "
+                "many samples. To fix it, give each machine the same number of ranks; or start one "
+                "`reshuffle run`, with its own --dir, for each equal group of ranks; or use "
+                'tail="uneven" with the join() of DistributedDataParallel'
+            )
 
     def check_membership(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
@@ -118,7 +130,8 @@ def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessG
     if differing := [rank for rank, digest in enumerate(digests) if digest != digests[0]]:
         raise StateMismatch(
             f"ranks 0 and {differing[0]} go on from different points (this one from {own:.200}); "
-            "load one rank's state on all of them, and give all the same epoch"
+            "give all ranks the same checkpoint and the same epoch. If 0.2.0 or earlier saved a state for "
+            "each rank, with different counts, finish that epoch with elastic=False on the same ranks"
         )
 
 

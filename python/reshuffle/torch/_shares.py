@@ -6,8 +6,11 @@ own seed, only the way that the pass ended can tell. They talk through the proce
 """
 
 import json
+import os
+import tempfile
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
@@ -25,28 +28,47 @@ class Suspicion(NamedTuple):
     lowest_indices: Sequence[int]
     order: int | None
     """Stands for the order of a shuffled pass. None if it was not shuffled, or was seen to stop early."""
-    generation: int
+    occasion: str
+    """Names the point at which the ranks compare."""
 
     def publish(self) -> None:
-        _store().set(self._key(dist.get_rank()), json.dumps([list(self.lowest_indices), self.order]))
+        self._publish(group_store(), dist.get_rank())
 
     def is_confirmed(self, group: "dist.ProcessGroup | None", *, waits: bool = False) -> bool:
         """Once all ranks have come to the next epoch they have published, and there is no need to wait."""
         everyone, own = dist.get_process_group_ranks(group or dist.group.WORLD), dist.get_rank(group)
-        first = own - own % self.ranks
+        first, store = own - own % self.ranks, group_store()
         keys = [self._key(rank) for rank in everyone[first : first + self.ranks][:WINDOW]]
         deadline = time.monotonic() + PATIENCE_S * waits
-        while not _store().check(keys) and time.monotonic() < deadline:
+        while not store.check(keys) and time.monotonic() < deadline:
             time.sleep(0.01)
-        if len(keys) < 2 or not _store().check(keys):
+        return len(keys) > 1 and store.check(keys) and _is_division(store, keys)
+
+    def is_confirmed_locally(self, lease: int, local_rank: int) -> bool:
+        """The same among one machine's ranks if they have no process group. The last to ask finds out."""
+        path = Path(tempfile.gettempdir(), f"reshuffle-reads-{os.getuid()}-{lease:x}-{self.occasion}")
+        store = dist.FileStore(str(path), -1)  # type: ignore[attr-defined]
+        keys = [self._key(rank) for rank in range(self.ranks)]
+        self._publish(store, local_rank)
+        if not store.check(keys):
             return False
-        lowest, orders = zip(*(json.loads(_store().get(key)) for key in keys), strict=True)
-        indices = [index for of_rank in lowest for index in of_rank]
-        return len(set(indices)) == len(indices) or (None not in orders and len(set(orders)) > 1)
+        is_division = _is_division(store, keys)
+        del store  # which writes to its file once more
+        path.unlink(missing_ok=True)
+        return is_division
+
+    def _publish(self, store: Any, rank: int) -> None:
+        store.set(self._key(rank), json.dumps([list(self.lowest_indices), self.order]))
 
     def _key(self, rank: int) -> str:
-        return f"reshuffle/share/{self.generation}/{rank}"
+        return f"reshuffle/share/{self.occasion}/{rank}"
 
 
-def _store() -> Any:
+def _is_division(store: Any, keys: Sequence[str]) -> bool:
+    lowest, orders = zip(*(json.loads(store.get(key)) for key in keys), strict=True)
+    indices = [index for of_rank in lowest for index in of_rank]
+    return len(set(indices)) == len(indices) or (None not in orders and len(set(orders)) > 1)
+
+
+def group_store() -> Any:
     return dist.distributed_c10d._get_default_store()

@@ -1,9 +1,10 @@
 """A dataset's saved state, and where it resumes: in the same slice, or in the epoch's rest divided anew."""
 
+import json
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from reshuffle import Slice, StateMismatch, checkpoint
+from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
 from reshuffle._checkpoint import MAX_COUNT
 from reshuffle.torch._positions import Tail
 
@@ -53,6 +54,19 @@ def saved(division: Division, start: int, consumed: int | None, length: int) -> 
     }
 
 
+def for_ranks(state: State, counts: Mapping[str, int]) -> dict[str, Any]:
+    """The state that serves only these ranks, each from its own count.
+
+    The counts take the place of the common one, since torch.distributed.checkpoint may take each field of a
+    state from another rank.
+    """
+    return {**state, "trained": json.dumps(counts, sort_keys=True), "resume_at": state["epoch"]}
+
+
+def is_by_rank(state: State) -> bool:
+    return isinstance(state["trained"], str)
+
+
 def before_any_epoch() -> dict[str, Any]:
     """It has the keys of any other state, since torch.distributed.checkpoint loads only those it finds."""
     unknown = dict.fromkeys((*Division._fields, "trained"))
@@ -70,13 +84,30 @@ def loaded(state: State) -> dict[str, Any]:
     return {"checkpoint": None, "trained": None, **state} if state.get("epoch") is not None else {}
 
 
-def start_in(state: State, division: Division) -> int:
-    """The index at which a state resumes, perhaps beyond the end. Raises if it is of another division."""
+def start_of(state: State, rank: str) -> int:
+    """The index at which a rank resumes, perhaps beyond the end."""
+    if not is_by_rank(state):
+        return int(state["start"] if state["trained"] is None else state["trained"])
+    counts: dict[str, int] = json.loads(state["trained"])
+    if rank not in counts:
+        raise PositionUnknown(
+            f"this state has the count of rank {min(counts)} but not of rank {rank}, which may have trained "
+            "on another number of samples. Load each rank's own state. To save one state for all, call "
+            "state_dict(consumed=N) on all ranks at once"
+        )
+    return counts[rank]
+
+
+def start_in(state: State, division: Division, rank: str) -> int:
+    """As `start_of`, but raises if the state is of another division."""
     check_job(state, division.job)
     for name in Division._fields:
         if state[name] != (value := getattr(division, name)):
-            raise _mismatch(state, name, value, TO_DIVIDE_THE_REST)
-    return int(state["start"] if state["trained"] is None else state["trained"])
+            other_way = TO_DIVIDE_THE_REST
+            if name == "members" and len(value) == len(state[name]):
+                other_way = f"launch with `reshuffle run --members {','.join(state[name])}`, or {other_way}"
+            raise _mismatch(state, name, value, other_way)
+    return start_of(state, rank)
 
 
 def checkpoint_for(state: State, division: Division) -> str:
@@ -87,6 +118,12 @@ def checkpoint_for(state: State, division: Division) -> str:
             "the state does not say how far training had come, so the rest of its epoch cannot be divided "
             "among other ranks; save state_dict(consumed=N), give a StatefulDataLoader's state to "
             "reshuffle.torch.load_loader_state(), or skip load_state_dict() to redo the epoch"
+        )
+    if is_by_rank(state):
+        raise PositionUnknown(
+            "the ranks may have trained on different numbers of samples, so the rest of this epoch cannot be "
+            "divided among other ranks; finish it on the same number of machines and ranks, with "
+            f"`reshuffle run --members {','.join(state['members'])}` if the machines are new"
         )
     # A machine's ranks take turns through its slice, so together they have trained on the start of it.
     counts = [state["trained"] * ranks for ranks in state["local_ranks"]]

@@ -10,11 +10,12 @@ from typing import Any, TypeVar, cast
 import torch.distributed as dist
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import Error, MembershipMismatch, Timeout, ValidationPart
+from reshuffle import Error, MembershipMismatch, Removed, Timeout, ValidationPart
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._failures import Batches, attempts
 from reshuffle.torch._ranks import POLL_S
 from reshuffle.torch._replicas import Replica
+from reshuffle.torch._survivors import training_members
 from reshuffle.torch._validation_checks import ValidationChecks
 
 T = TypeVar("T")
@@ -95,9 +96,7 @@ class ValidationDataset(WorkerDataset[T]):
         is_elastic = bool(waits_for_members) or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
         started = time.monotonic()
         while True:
-            members = self._members
-            if members is None and (job := self._job_if_alone()):
-                members = job.members  # the released epoch may still have more
+            members = self._members or self._members_without_a_group()
             try:
                 return ValidationPart.open(self._socket, members, self._timeout)
             except MembershipMismatch as mismatch:
@@ -107,6 +106,18 @@ class ValidationDataset(WorkerDataset[T]):
                     raise Timeout(f"the job's members have not changed in time: {mismatch}") from mismatch
                 log.warning("waiting for the job's members to change: %s", mismatch)
                 time.sleep(POLL_S)
+
+    def _members_without_a_group(self) -> list[str] | None:
+        """Those that this process trains with. Failing that, a job's only member has the whole split."""
+        job = self._job_in_time()
+        if (members := training_members(self._socket, job)) or len(job.members) > 1:
+            return members
+        if not self._is_only_member(job):
+            raise Removed(
+                f"{job.members[0]} is the job's only member, and validates on the whole split; "
+                "stop this machine's trainers, or run `reshuffle members RUN add` for it"
+            )
+        return job.members
 
     def _positions(self, part: ValidationPart) -> range:
         if self._lacks_ranks() and dist.get_world_size() > len(part.members):

@@ -1,0 +1,51 @@
+"""A trainer with no process group that comes to an epoch which has begun on several machines.
+
+It may be the only one left, and need the whole epoch. Or it may have restarted while the others read on, and
+need its old slice. The worker cannot tell which, so where the program has not said, this raises.
+"""
+
+from reshuffle import Job, MembershipMismatch, Progress, Slice
+
+# How long a machine's ranks may lie apart when all of them resume.
+RANKS_GRACE_S = 60.0
+
+# By socket: the job, the epoch and the members of the slice that this process last trained on.
+_trained_on: dict[str, tuple[str, int, list[str]]] = {}
+
+
+def note_slice(socket: str, part: Slice) -> None:
+    _trained_on[socket] = part.job, part.epoch, part.members
+
+
+def training_members(socket: str, job: Job) -> list[str] | None:
+    """Those with whom this process has trained on the released epoch, if it has."""
+    last = _trained_on.get(socket)
+    return last[2] if last and last[:2] == (job.id, job.epoch) else None
+
+
+def check_others_read_on(socket: str, job: Job, part: Slice, *, is_elastic: bool, resumes: bool) -> None:
+    """Raises if the other slices of an epoch that had begun may have lost their trainers."""
+    others = [it for it in part.members if it != part.worker]
+    is_new_here = training_members(socket, job) != part.members
+    if others and ((is_elastic and is_new_here) or (resumes and job.members == [part.worker])):
+        raise others_may_be_lost(part)
+
+
+def others_may_be_lost(part: Slice) -> MembershipMismatch:
+    return MembershipMismatch(
+        f"epoch {part.epoch} is divided among {', '.join(part.members)}, and with no process group this "
+        "trainer cannot tell whether the others still train on their slices. If they do, call "
+        f"dataset.set_epoch({part.epoch}, members={part.members}). If they are lost, run "
+        "`reshuffle members RUN remove` for them, make the dataset with elastic=True, and pass the workers "
+        "that are left as members"
+    )
+
+
+def check_ranks_resume(progress: Progress, timeout: float | None) -> None:
+    """Raises if a lone member's rank waits for the machine's others, which may be reading their old slice."""
+    grace_s = RANKS_GRACE_S if timeout is None else min(RANKS_GRACE_S, max(0.8 * timeout, 3))
+    if progress.waited_s > grace_s and "local rank" in progress.waiting_for:
+        raise MembershipMismatch(
+            f"only this machine is left, and dividing the epoch anew waits for {progress.waiting_for}; "
+            "restart all of its ranks from the checkpoint"
+        )

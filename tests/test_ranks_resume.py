@@ -1,0 +1,140 @@
+"""States among several ranks: one rank's serves for all, or the others refuse it."""
+
+from contextlib import nullcontext
+from functools import partial
+from itertools import islice
+
+import pytest
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from torch.utils.data import DataLoader
+
+import reshuffle
+from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, new_loader, places_in
+from reshuffle.torch import EpochLoader, _counts
+from test_dataset import run_group
+from test_epoch_loader import passing_over_errors, raising_at, train
+from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
+from wrappers import ahead, pipe, without
+
+
+def of_rank_0(state):
+    dist.broadcast_object_list(states := [state], src=0)
+    return states[0]
+
+
+def on_two_machines(up, tmp_path, check):
+    cluster = up(2)
+    run_group(tmp_path, check, [cluster.socket(name) for name in cluster.workers])
+
+
+def judge_programs(rank, socket):
+    # Two ranks' batches of 4 have the numbers of one rank's batches of 8.
+    check = partial(judge, socket, batch_size=4)
+    for ending in ENDINGS:
+        check(partial(scheduled, train_an_epoch=ending, wrap=WRAPPERS["copied before"]), AHEAD)
+    check(counts_its_epochs, COUNTS)
+    # The ranks' threads are ahead by different amounts.
+    check(partial(epochs, wrap=WRAPPERS["queue" if rank else "thread in step"], skips=[4]), AHEAD)
+    # Each rank drops other batches, so that one ends the epoch and the other owes its last.
+    check(partial(epochs, wrap=pipe(without(12 if rank else 2), ahead(1)), names_them=True), MARKS)
+    check(partial(epochs, work=accumulating), MARKS)
+
+
+def test_rank_0s_state_resumes_all_ranks_from_every_save_point(up, tmp_path):
+    run_group(tmp_path, judge_programs, [up(1).socket("w0")] * 2)
+
+
+def commit_other_marks(rank, socket):
+    def resumed(state, **options):
+        loader = EpochLoader(DataLoader(Places(socket, elastic=True, **options), 4))
+        loader.load_state_dict(state)
+        return places_in(loader)
+
+    loader = new_loader(socket, batch_size=4)
+    whole = places_in(loader.peek(13))
+    loader.commit(list(islice(loader.marked(), 2 + rank))[-1][1])
+    own, rest = loader.state_dict(), whole[4 * (2 + rank) :]
+    with pytest.raises(reshuffle.PositionUnknown, match=r"loader\.gather\(\)") if rank else nullcontext():
+        new_loader(socket, of_rank_0(own))
+    loader.gather()
+    assert resumed(own) == resumed(of_rank_0(loader.state_dict())) == rest
+    with pytest.raises(reshuffle.PositionUnknown, match="cannot be divided among other ranks"):
+        resumed(loader.state_dict(), tail="drop")
+
+
+def test_a_state_of_marks_serves_other_ranks_only_after_gather(up, tmp_path):
+    on_two_machines(up, tmp_path, commit_other_marks)
+
+
+def split_a_model(rank, socket):
+    def replica(**options):
+        return EpochLoader(DataLoader(Places(socket), 8, **options), dp_rank=0)
+
+    loader = replica()
+    loader.next_pass_length()
+    first = places_in(loader.peek(3)) if rank else []
+    trained, saves = [], []
+    for number, batch in enumerate(loader, 1):
+        trained += places_in([batch])
+        loader.commit(number)
+        saves.append((len(trained), of_rank_0(loader.state_dict())))
+    assert (trained[: len(first)], trained) == (first, of_rank_0(trained))
+    for count, state in saves[:-1]:
+        (loader := replica()).load_state_dict(state)
+        assert train(loader) == trained[count:]
+
+    (loader := replica(collate_fn=raising_at(7 if rank else None))).set_epoch(0)
+    assert len(list(passing_over_errors(loader))) == len(loader) - 1
+
+
+def test_a_split_model_peeks_on_one_rank_resumes_and_passes_over_a_bad_batch(up, tmp_path):
+    on_two_machines(up, tmp_path, split_a_model)
+
+
+def rest_of(socket, state, **options):
+    dataset = Places(socket, **options)
+    dataset.load_state_dict(state)
+    dataset.set_epoch(0)
+    return [it["x"] for it in dataset]
+
+
+def save_unequal_counts(folder, rank, socket):
+    whole = rest_of(socket, {})
+    for case, counts in enumerate([(20, 20), (20, 35), (len(whole), 8)]):
+        (dataset := Places(socket)).set_epoch(0)
+        state = {"data": dataset.state_dict(consumed=len(list(islice(dataset, counts[rank]))))}
+        dcp.save(state, checkpoint_id=folder / f"saved{case}")
+        state = {"data": Places(socket).state_dict(0)}
+        dcp.load(state, checkpoint_id=folder / f"saved{case}")
+        assert state["data"]["resume_at"] == 0
+        for elastic in False, True:
+            assert rest_of(socket, state["data"], elastic=elastic) == whole[counts[rank] :]
+    with pytest.raises(reshuffle.PositionUnknown, match="finish it on the same number of machines"):
+        rest_of(socket, state["data"], elastic=True, tail="drop")
+
+
+def test_ranks_with_unequal_counts_of_samples_share_one_state(up, tmp_path):
+    on_two_machines(up, tmp_path, partial(save_unequal_counts, tmp_path))
+
+
+def save_on_one_rank(rank, socket):
+    _counts.PATIENCE_S = _counts.GLANCE_S = 0.05
+    whole = rest_of(socket, {})
+    (dataset := Places(socket)).set_epoch(0)
+    list(islice(DataLoader(dataset, 4), 5))
+    by_steps = of_rank_0(None if rank else dataset.state_dict(consumed=16))
+    if rank:  # comes too late, and with another count
+        with pytest.raises(reshuffle.PositionUnknown, match="do not resume from that state"):
+            dataset.state_dict(consumed=20)
+    dist.barrier()
+    with nullcontext() if rank else pytest.warns(UserWarning, match="only this rank"):
+        packed = of_rank_0(None if rank else dataset.state_dict(consumed=17))
+
+    assert rest_of(socket, by_steps) == whole[16:]
+    with pytest.raises(reshuffle.PositionUnknown, match="on all ranks at once") if rank else nullcontext():
+        assert rest_of(socket, packed) == whole[17:]
+
+
+def test_one_ranks_count_serves_for_all_only_if_it_is_of_whole_batches(up, tmp_path):
+    on_two_machines(up, tmp_path, save_on_one_rank)
