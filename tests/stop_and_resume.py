@@ -348,6 +348,7 @@ def with_accelerate(run):
     loader, path = prepare(accelerator, run.loader()), run.folder / "saved"
     parallel, optimizer = accelerator.prepare(model, Counting(model))
     run.stops_at("batch", "gradient", "step", "epoch")
+    loader.set_epoch(0)  # since earlier runs in this process have read it
     if path.exists():
         accelerator.load_state(path)
 
@@ -358,7 +359,8 @@ def with_accelerate(run):
     try:
         for _ in range(loader.next_epoch, EPOCHS):
             left = loader.next_pass_length()
-            run.maybe_peek(loader, left)
+            # Only `peek` may look at all of a short rest.
+            run.maybe_peek(loader if left > 3 else loader.peek(left), left)
             for batch in loader:
                 left -= 1
                 run.maybe_peek(loader, left)
@@ -406,6 +408,9 @@ def with_lightning(run, by_hand=False):
         """Gradients are carried over from one epoch to the next."""
 
         automatic_optimization = False
+
+        def on_train_start(self):
+            self.trainer.train_dataloader.commit(0)
 
         def training_step(self, batch, batch_idx):
             self.manual_backward(self.model(**batch)["loss"])

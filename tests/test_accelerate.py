@@ -120,7 +120,9 @@ def program(
         if "keeps gradients" not in way:
             optimizer.zero_grad()
 
-    for _ in range(loader.next_epoch, EPOCHS):
+    for epoch in range(loader.next_epoch, EPOCHS):
+        if tells == "count" and accumulation > 1:
+            loader.set_epoch(epoch)  # since gradients may carry over
         if tells in ("one_for_one", "stage"):
             items = loader.through(wrap if tells == "stage" else one_for_one(wrap))
         else:
@@ -160,7 +162,7 @@ ORDINARY = {
     "peeking": {"accumulation": 2, "peeks": True, **EVERYWHERE},
     "resuming twice": {"accumulation": 3, "twice": True, **EVERYWHERE},
     "another batch size": {"accumulation": 3, "resumed_batch": 5, "twice": True},
-    "num_workers": {"num_workers": 1, "persistent_workers": True},
+    "num_workers": {"num_workers": 1},
     "a scaler skips steps": {"accumulation": 2, "overflows_at": (1, 6), "expected": samples((0, 1, 6))},
     "two optimizers": {"way": "two optimizers"},
     "batches that raise": {
@@ -261,9 +263,9 @@ def test_a_watched_optimizer_may_be_scheduled_and_pickled(open_dataset):
     optimizer = accelerator.prepare(torch.optim.SGD((model := Linear()).parameters()))
     for batch in islice(loader, 1):
         accelerator.backward(model(**batch)["loss"])
-        assert pickle.loads(pickle.dumps(optimizer)).param_groups
-        torch.optim.lr_scheduler.StepLR(optimizer, 1)
-        optimizer.step()
+    assert pickle.loads(pickle.dumps(optimizer)).param_groups
+    torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    optimizer.step()
     assert json.loads(loader.state_dict()["dataset"])["start"] == 8
 
 

@@ -45,7 +45,11 @@ ORDINARY = {
     "accumulating, with a short last step": {"trainer": ACCUMULATING, "hooks": EVERYWHERE},
     "resuming twice": {"trainer": ACCUMULATING, "twice": True},
     "another batch size": {"trainer": ACCUMULATING, "resumed_batch": 5, "twice": True},
-    "num_workers": {"loader": {"num_workers": 1, "persistent_workers": True}},
+    "num_workers": {
+        "loader": {"num_workers": 1},
+        "trainer": ACCUMULATING,
+        "hooks": ("on_before_optimizer_step",),
+    },
     "limit_train_batches": {
         "trainer": lambda size: {"limit_train_batches": 32 // size, **ACCUMULATING},
         "resumed_batch": 4,

@@ -13,10 +13,10 @@ from accelerate.utils import load, send_to_device
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, StateMismatch
-from reshuffle._course import PEEK_BATCHES
+from reshuffle._course import PEEK_BATCHES, Pass
 from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, has_gradients
+from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, end_of_pass, has_gradients
 from reshuffle.torch._frameworks import is_loader_state
 
 
@@ -205,6 +205,10 @@ class PreparedLoader(FrameworkLoader):
                 self._moved = [it for it in self._moved if it is not tally]
                 self._strays = max(self._strays, tally.count)
             raise
+        # The loop has caught the errors of the last batches, and has stepped on all before them.
+        is_clean = not (self._unworked() or self._has_gradients or self._has_lost_count)
+        if is_clean and isinstance(tally, Tally) and tally.attempts > tally.count and self._course.is_told:
+            self._commit(end_of_pass(self) or tally.mark(tally.count))
 
     def on_backward(self) -> None:
         if moved := self._unworked():
@@ -250,7 +254,7 @@ class PreparedLoader(FrameworkLoader):
         )
         if has_run_out or max(unworked.values(), default=0) > 1 or self._lost_counts.has():
             return True
-        if self._has_stepped:
+        if self._has_stepped or not (unworked or self._strays or self._has_gradients):
             return False
         if not optimizers or self._strays > PEEK_BATCHES:
             return True
@@ -284,9 +288,9 @@ class PreparedLoader(FrameworkLoader):
                 self._check_has_slot()
                 yield batch
 
-    def _open_span(self, epoch: int) -> Span:
+    def _open_pass(self) -> Pass:
         self._check_has_slot()
-        return super()._open_span(epoch)
+        return super()._open_pass()
 
     def _check_has_slot(self) -> None:
         if self not in self._slots.loaders.values():

@@ -101,6 +101,10 @@ class Course:
         self.commits.add(mark)
         self.is_told = True
 
+    def forget_count(self) -> None:
+        """Lets any iterator's count name the latest commit, since a framework has made it."""
+        self._counted = None
+
     def mark_of(self, count: int, *, ahead: bool) -> Mark:
         """The mark after so many batches of the loop's pass. A wrapper may have begun the next already."""
         current, latest = self.current, self.commits.latest

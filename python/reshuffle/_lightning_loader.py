@@ -8,14 +8,14 @@ from types import SimpleNamespace
 from typing import Any, NoReturn
 
 from lightning.fabric.utilities.data import sized_len
-from lightning.pytorch import Callback, Trainer
-from lightning.pytorch.loops.fetchers import _DataLoaderIterDataFetcher
+from lightning.pytorch import Trainer
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle._lightning_steps import Steps
 from reshuffle._marks import Mark, Staged
 from reshuffle._position import Position, Saved
-from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients
+from reshuffle.torch._framework_loader import FrameworkLoader
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
@@ -42,128 +42,6 @@ class _StandIn:
         return NOTHING_YET
 
 
-class _Steps(Callback):
-    """Commits at the steps of one of the Trainer's epochs. It runs before the program's callbacks."""
-
-    def __init__(self, loader: "TrainerLoader", fetcher: Any, last: "_Steps | None") -> None:
-        self._loader, self._trainer = loader, loader.trainer
-        self._loop: Any = loader.trainer.fit_loop.epoch_loop
-        self._is_manual = not loader.trainer.lightning_module.automatic_optimization
-        self._module_fetches = isinstance(fetcher, _DataLoaderIterDataFetcher)
-        self.epoch, self._first = loader.epochs_done(), self._loop.batch_progress.current.ready
-        pairs = zip(
-            fetcher.combined_loader.flattened, fetcher.combined_loader._iterator.iterators, strict=True
-        )
-        self._tally = next((batches.tally for it, batches in pairs if it is loader.as_given()), None)
-        self.is_through = False
-        """Whether Lightning has processed the epoch's last batch."""
-        # The marks of the batch in hand and of the one before, which may be the last epoch's.
-        self._mark: Mark | None = last._mark if last and loader.owes(last.epoch) else None
-        self._mark_before: Mark | None = None
-        # The optimizers that were asked to step since the batch began, and those that have.
-        self._asked: set[int] = set()
-        self._stepped: set[int] = set()
-        self._global_step = self._trainer.global_step
-        self._has_begun = self._has_worked = self._owes_backward = self._had_gradients = False
-        # DeepSpeed's optimizers, and some wrappers, take no hooks. Their steps count at the batch's end.
-        hookable = (it for it in self._trainer.optimizers if hasattr(it, "_optimizer_step_post_hooks"))
-        self._hooks = [it.register_step_post_hook(self._on_step) for it in hookable]
-
-    def close(self) -> None:
-        for hook in self._hooks:
-            hook.remove()
-
-    def mark_in_hand(self) -> Mark | None:
-        if self._module_fetches and self._tally and self._tally.count:
-            return self._tally.mark(self._tally.count)  # type: ignore[no-any-return]
-        return self._mark
-
-    def on_train_batch_start(self, *_: Any) -> None:
-        self._mark_before, self._mark = self._mark, None
-        if self._tally and not self._module_fetches:
-            count = self._loop.batch_progress.current.ready - self._first
-            self._mark = self._tally.mark(min(count, self._tally.count))  # another loader may be longer
-        else:
-            self._mark_before = None
-        if self._loop._num_ready_batches_reached():
-            self._mark = self._end() or self._mark
-        self._asked, self._stepped, self._global_step = set(), set(), self._trainer.global_step
-        self._has_begun, self._has_worked = True, False
-        # A module that has never stepped may be changing its weights in some other way.
-        if self._is_manual and not (self._global_step or self._loader.has_commits()):
-            self._loader._doubt()
-
-    def on_before_backward(self, *_: Any) -> None:
-        if self._is_manual and self._stepped and self._has_worked:
-            self._loader._doubt()  # a part of this batch has reached the weights
-        elif self._is_manual and self._have_all_stepped():
-            self._loader._see_step(self._mark_before)
-            self._asked, self._stepped = set(), set()
-        self._has_worked = self._owes_backward = self._loader._may_gather = True
-
-    def on_before_optimizer_step(self, _trainer: Any, _module: Any, optimizer: Any) -> None:
-        self._asked.add(id(optimizer))
-
-    def _on_step(self, optimizer: Any, *_: Any) -> None:
-        if self._has_begun and (
-            self._is_manual or (self._has_worked and not self._loop._should_accumulate())
-        ):
-            self._stepped.add(id(optimizer))
-            self._see_steps()
-
-    def on_train_batch_end(self, *_: Any) -> None:
-        if not self._is_manual:
-            has_stepped = self._trainer.global_step > self._global_step
-            self._asked = {id(it) for it in self._trainer.optimizers if has_stepped}
-        # A scaler may have skipped a step, or the step came with no `manual_backward`.
-        is_unseen = self._asked - self._stepped or (self._stepped and not self._has_worked)
-        self._stepped, self._has_worked = self._stepped | self._asked, True
-        if is_unseen:
-            self._see_steps()
-        if self._loop._num_ready_batches_reached():
-            self.finish()
-
-    def finish(self) -> None:
-        if not self.is_through:
-            self.is_through = True
-            self._had_gradients = self._is_manual and has_gradients(self._trainer.optimizers)
-        self.settle()
-
-    def settle(self) -> None:
-        """Once the epoch is through, commits the rest of it, unless batches may still wait for a step."""
-        loader, course = self._loader, self._loader._course
-        is_open = course.epoch == self.epoch >= course.position.next_epoch
-        # A new fit drops the gradients too, but is to make them again.
-        if not (self.is_through and is_open) or self._trainer.fit_loop._combined_loader is None:
-            return
-        is_waiting = self._is_manual and has_gradients(self._trainer.optimizers)
-        # Gradients that vanish within a batch may have been dropped, applied, or put aside.
-        is_hidden = self._is_manual and self._owes_backward and not (is_waiting or self._had_gradients)
-        if not (end := self._end()):
-            return
-        if not (is_waiting or is_hidden):
-            loader._commit(end)
-        elif not course.is_read_through or (is_hidden and not loader._program_commits):
-            loader._doubt()
-
-    def _end(self) -> Mark | None:
-        """The end of the loader's epoch, if that comes with the Trainer's."""
-        course = self._loader._course
-        spans = course.current.furthest.spans
-        if self._module_fetches or not spans or not self._loader.ends_with(self.epoch):
-            return None
-        return course.mark(spans[-1], len(spans[-1]))
-
-    def _have_all_stepped(self) -> bool:
-        return len(self._stepped) == len(self._trainer.optimizers)
-
-    def _see_steps(self) -> None:
-        is_whole = self._has_worked and self._have_all_stepped()
-        self._owes_backward &= not is_whole
-        if not self.is_through or self._loader.owes(self.epoch):
-            self._loader._see_step(self._mark if is_whole else None)
-
-
 class TrainerLoader(FrameworkLoader):
     """Follows a Trainer's epochs and steps, and keeps its count of batches true."""
 
@@ -182,7 +60,7 @@ class TrainerLoader(FrameworkLoader):
         self.trainer, self._is_led = trainer, True
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""
-        self._steps: _Steps | None = None
+        self._steps: Steps | None = None
         self._has_same_batches = False  # as the run that it goes on from
         # Behind a stage that drops or merges batches, Lightning's counts do not follow from the position.
         self._count_at_commit: int | None = 0
@@ -314,7 +192,7 @@ class TrainerLoader(FrameworkLoader):
     def _watch(self, fetcher: Any) -> None:
         if self._steps:
             self._steps.close()
-        self._steps = None if fetcher is None else _Steps(self, fetcher, self._steps)
+        self._steps = None if fetcher is None else Steps(self, fetcher, self._steps)
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
@@ -339,7 +217,7 @@ class TrainerLoader(FrameworkLoader):
         try:
             type(loop).run(loop, fetcher)
         finally:
-            trainer.callbacks[:] = [it for it in trainer.callbacks if not isinstance(it, _Steps)]
+            trainer.callbacks[:] = [it for it in trainer.callbacks if not isinstance(it, Steps)]
         if self._steps and (fetcher.done or loop._num_ready_batches_reached()):
             self._count_at_end = loop.batch_progress.current.ready
             self._steps.finish()

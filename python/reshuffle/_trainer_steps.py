@@ -9,7 +9,7 @@ from transformers.trainer_utils import has_length
 from reshuffle import StateMismatch
 from reshuffle._marks import Staged, StagedTally, Tally
 from reshuffle.torch import EpochLoader
-from reshuffle.torch._framework_loader import LostCounts
+from reshuffle.torch._framework_loader import LostCounts, end_of_pass
 
 TO_COMMIT = (
     "have get_train_dataloader() return super().get_train_dataloader().through(one_for_one(Wrapper)), and "
@@ -89,6 +89,7 @@ class Steps(TrainerCallback):
             self._end_epoch_if(True)
         elif tally and tally.count == self._trained and not self._has_lost_count:
             loader._commit(tally.mark(self._trained), is_own=ranks_may_differ)
+            loader._course.forget_count()
         else:
             loader._doubt()
         # All ranks take a step together, whereas only the first saves.
@@ -102,9 +103,8 @@ class Steps(TrainerCallback):
         self._end_epoch_if(not control.should_training_stop)
 
     def _end_epoch_if(self, is_over: bool) -> None:
-        course = self.loader._course
-        if is_over and (spans := course.current.furthest.spans):
-            self.loader._commit(course.mark(spans[-1], len(spans[-1])))
+        if is_over and (end := end_of_pass(self.loader)):
+            self.loader._commit(end)
 
     def _stateful(self) -> Any:
         return self._given if hasattr(self._given, "load_state_dict") else self.loader

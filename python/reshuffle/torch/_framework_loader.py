@@ -56,6 +56,7 @@ class FrameworkLoader(EpochLoader):
         is_known = mark and mark.issuer == commits.issuer and mark >= (commits.latest or mark)
         if mark and is_known and not self._program_reads_ahead:
             self._commit(mark, is_own=may_differ)
+            self._course.forget_count()
         elif not self._program_has_committed_step:
             self._doubt()
         if may_differ or (self._program_has_committed_step and self._is_own):
@@ -89,6 +90,12 @@ class LostCounts:
             with suppress(dist.DistError):  # a job that is failing must still be able to save
                 return _get_default_store().check([f"{self._prefix}{epoch}"])
         return False
+
+
+def end_of_pass(loader: EpochLoader) -> Mark | None:
+    """The mark that ends the epoch which is being read, even if its last batch has not been handed out."""
+    spans = loader._course.current.furthest.spans
+    return loader._course.mark(spans[-1], len(spans[-1])) if spans else None
 
 
 def has_gradients(optimizers: Iterable[Any]) -> bool:
