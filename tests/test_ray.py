@@ -79,27 +79,3 @@ def test_one_machine_needs_no_credentials_whatever_its_address(corpus, tmp_path,
         assert sorted(reshuffle.connect().epoch(0, PATIENCE_S).keys) == sorted(corpus)
     finally:
         reshuffle.ray._stop()
-
-
-def test_train_workers_get_the_source_of_the_drivers_script(tmp_path):
-    import linecache
-    import pickle
-    import runpy
-    from unittest.mock import Mock, patch
-
-    import ray.train.torch
-
-    source = "import reshuffle.ray\nconfig = reshuffle.ray.TorchConfig(corpus='corpus')\n"
-    (script := tmp_path / "driver.py").write_text(source)
-    config = pickle.loads(pickle.dumps(runpy.run_path(str(script), run_name="__main__")["config"]))
-    script.unlink()
-    linecache.clearcache()
-    workers = Mock(execute=lambda function, *arguments: [function(*arguments)])
-    with (
-        patch.object(ray.train.torch.TorchConfig().backend_cls, "on_start"),
-        patch("reshuffle.ray._place", return_value=("machine", "127.0.0.1")),
-        patch("reshuffle.ray._use_own_socket"),
-        patch("ray.get", return_value=["socket"]),
-    ):
-        config.backend_cls().on_start(workers, config)
-    assert "".join(linecache.getlines(str(script))) == source

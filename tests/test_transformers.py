@@ -140,7 +140,7 @@ def program(
     length=len,
     ends_epoch_at=None,
     overflows_at=(),
-    untrained=None,
+    resuming=None,
     **arguments,
 ):
     """Accumulates two batches. `wrap` is around the loader, in its `__iter__` or in `get_batch_samples`."""
@@ -203,7 +203,7 @@ def program(
     if overflows_at:
         trainer.accelerator.scaler = torch.amp.GradScaler("cpu")
     with patch("gc.collect"):  # which would take most of the time
-        trainer.train(run.checkpoint and str(run.checkpoint), untrained=untrained)
+        trainer.train(run.checkpoint and str(run.checkpoint), **resuming or {})
 
 
 def judge(socket, folder, row, *, is_told):
@@ -281,7 +281,7 @@ def test_a_checkpoint_with_no_position_loads_with_untrained(up, tmp_path):
     resumed = Run(socket, tmp_path, checkpoint=first.saves[0][1])
     with pytest.raises(reshuffle.PositionUnknown, match=r"train\(checkpoint, untrained=k\)"):
         train(resumed)
-    train(resumed, untrained=2)
+    train(resumed, resuming={"untrained": 2})
     assert resumed.model.trained == samples()[16:]
 
 

@@ -178,6 +178,7 @@ class PreparedLoader(FrameworkLoader):
         # Since that pass: the iterators that have handed out batches, and the most that a dropped one had.
         self._moved: list[Tally | StagedTally] = []
         self._strays = 0
+        self._run_out: Tally | StagedTally | None = None
         self._stepped: set[int] = set()
         self._has_gradients = self._is_step_due = False
 
@@ -205,6 +206,7 @@ class PreparedLoader(FrameworkLoader):
                 self._moved = [it for it in self._moved if it is not tally]
                 self._strays = max(self._strays, tally.count)
             raise
+        self._run_out = tally
         # The loop has caught the errors of the last batches, and has stepped on all before them.
         is_clean = not (self._unworked() or self._has_gradients or self._has_lost_count)
         if is_clean and isinstance(tally, Tally) and tally.attempts > tally.count and self._course.is_told:
@@ -249,10 +251,7 @@ class PreparedLoader(FrameworkLoader):
     def _may_have_missed_steps(self) -> bool:
         """Whether batches have gone by that may have been trained on, or passed over, out of sight."""
         unworked, optimizers = self._unworked(), self._accelerator._optimizers
-        has_run_out = any(
-            isinstance(it, Tally) and not it.is_open and it.mark(it.count).is_last for it in unworked
-        )
-        if has_run_out or max(unworked.values(), default=0) > 1 or self._lost_counts.has():
+        if self._run_out in unworked or max(unworked.values(), default=0) > 1 or self._lost_counts.has():
             return True
         if self._has_stepped or not (unworked or self._strays or self._has_gradients):
             return False
