@@ -8,41 +8,8 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
-| `test_a_first_step_leaves_out_what_is_fetched_ahead_if_the_loop_has_only_a_copy`, `test_a_state_may_lie_within_the_first_group_that_a_wrapper_has_copied`, `test_a_loop_with_no_backward_pass_and_no_step_may_fetch_ahead` | [Other loops make the same calls](bug-batches-fetched-ahead.md#still-open), and need the opposite answer. |
-| `test_a_wrapper_may_hold_a_batch_as_plain_numbers`, `test_a_wrapper_may_begin_to_fetch_ahead_in_mid_pass`, `test_a_loop_may_pass_over_batches_beside_a_wrapper_that_fetches_in_groups` | They [look like a filter, or like a loop that gathers](bug-batches-fetched-ahead.md#still-open). |
-| `test_another_optimizer_may_step_on_other_data_while_gradients_accumulate` | It [looks like the second optimizer of a GAN](bug-batches-fetched-ahead.md#still-open). |
-| `test_a_loop_that_calls_next_may_pass_over_its_first_batch_and_read_the_one_before` | It [looks like a loop that fetches ahead](bug-batches-fetched-ahead.md#still-open), which is commoner and would miss a batch. |
-| `test_a_loop_with_no_backward_pass_counts_its_first_batches_beside_an_idle_optimizer` | It [looks like a state from before the first gradient](bug-batches-fetched-ahead.md#still-open), which would miss a batch. |
-| `test_a_loop_may_compute_its_start_from_the_next_epoch` | The loader [does not know which epoch is the last](bug-a-resume-cost-an-epoch.md). |
-| `test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length`, `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` | A loop that counts on from its checkpoint [makes the same calls](bug-a-last-step-never-came.md#no-plain-rule-serves-both), and needs a whole epoch's length. To tell them by the source made replicas part. |
-| `test_ranks_that_are_placed_by_hand_get_equal_passes_though_one_lacks_the_source` | Such a dataset [may make no collective call](bug-ranks-without-the-source.md#still-open). An exchange hung a right program, and to go by no source missed a batch. |
-| `test_a_new_loader_for_each_stage_does_not_begin_the_shuffles_again_in_silence` | It [looks like a program that means to begin again](bug-every-new-dataset-began-at-epoch-0.md#still-open). To raise and to go on each broke such a program. |
-| `test_under_lightning_a_wrapper_that_copies_may_pass_over_its_first_batch`, `test_under_lightning_a_wrapper_may_merge_batches_that_it_has_fetched_ahead` | [Other wrappers make the same calls](bug-lightning-and-wrappers-that-read-ahead.md#still-open), and need another answer. An error for those that merge refused a right one. |
-| `test_under_lightning_a_wrapper_that_merges_resumes_from_its_first_batch` | A regression of the fix for prefetchers, which [make the same calls until their second batch](bug-lightning-and-wrappers-that-read-ahead.md#what-those-fixes-broke). Mended for later batches. |
-| `test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients`, `test_under_lightning_a_wrapper_that_ends_early_may_resume_with_another_batch_size` | Regressions: it [is taken for a wrapper that merges batches](bug-lightning-and-wrappers-that-read-ahead.md#what-those-fixes-broke). No fix has been tried for these two. |
-| `test_under_lightning_a_wrapper_may_read_ahead_as_soon_as_it_is_made` | Its first batches are [taken before anything follows them](bug-lightning-and-wrappers-that-read-ahead.md#still-open). An error refused right wrappers too. |
-| `test_a_lightning_module_may_fetch_ahead_from_its_dataloader_iter` | It [looks like a step that trains on two batches](bug-lightning-and-wrappers-that-read-ahead.md#still-open), which an error refused too. |
-| `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead` | A fix [made other subclasses repeat batches](bug-lightning-and-wrappers-that-read-ahead.md#the-hugging-face-trainer), and was undone. |
-| `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
-| `test_accelerate_saves_one_position_after_a_retry_by_hand` | It [looks like a program that goes on with both loaders](bug-accelerate-could-not-load-after-a-retry.md#still-open). |
-| `test_a_loop_that_keeps_labels_may_pass_over_an_early_batch_behind_a_prefetcher`, `test_a_prefetcher_may_look_for_the_end_as_soon_as_it_has_the_last_batch`, `test_one_ranks_own_backward_pass_leaves_its_state_alone_behind_a_prefetcher` | [Other loops make the same calls](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), and need another answer. |
-| `test_a_prefetcher_that_copies_may_read_from_another` | It [looks like one prefetcher behind a filter](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open), which a fix made miss a batch. |
-| `test_a_prefetcher_may_read_from_a_filter_that_drops_the_second_batch` | The search for held batches [stops at one that is gone](bug-a-batch-passed-over-at-a-prefetchers-end.md#still-open). A wider one mends it, but has not been shown to be safe. |
-| `test_lightning_takes_no_norm_for_an_update_before_a_jobs_first_step` | It [looks like an update by hand](bug-lightning-took-no-step.md#a-norm-passed-for-an-update). |
-| `test_an_epoch_is_over_if_each_next_one_begins_by_dropping_its_gradients` | At the checkpoint it [looks like a loop that carries them on](bug-a-finished-epoch-ran-again.md#still-open). |
-| `test_an_epoch_is_over_if_the_scalers_of_several_ranks_skip_its_last_step`, `test_an_epoch_is_over_if_a_scaler_skips_the_last_step_of_a_loop_that_accumulates` | A skipped step calls no hook, and [looks like gradients that wait](bug-a-finished-epoch-ran-again.md#still-open). |
-| `test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume`, `test_a_loop_from_the_saved_epoch_may_make_a_loader_that_shuffles_under_drop_last` | Regressions: up to the checkpoint they [make the same calls as a loop whose epoch is over](bug-drop-last-never-ended-an-epoch.md#still-open), which is commoner. |
-| `test_a_survivor_with_no_process_group_may_resume_before_the_membership_changes` | It [looks like one of several trainers with no process group](bug-a-lone-survivor-kept-its-old-slice.md#still-open), which needs its old slice. |
-| `test_a_lone_member_validates_on_its_part_while_a_removed_one_reads_on`, `test_a_lone_members_trainer_restarts_in_its_own_slice_while_a_removed_one_reads_on`, `test_one_of_a_lone_members_ranks_may_restart_by_itself`, `test_a_lone_members_second_dataset_leaves_the_first_its_slice` | Regressions: a job's only member [is taken for its only reader](bug-a-lone-survivor-kept-its-old-slice.md#what-the-fix-broke). The bug that this fixed was worse. |
-| `test_an_epoch_is_over_if_several_ranks_drop_its_last_gradients` | To go by each rank's own gradients [made their states differ](bug-a-finished-epoch-ran-again.md#still-open). |
-| `test_several_ranks_get_a_state_after_a_threads_pass_of_which_a_batch_was_passed_over` | What shows the pass's end [depends on each thread's timing](bug-a-threads-pass-was-refused.md#still-open). |
-| `test_a_state_is_given_after_a_threads_pass_of_copies_in_futures` | The counts are [those of a loop whose thread still holds a batch](bug-a-threads-pass-was-refused.md#still-open), and nothing else shows. |
-| `test_a_state_leaves_out_the_last_batches_of_a_thread_that_a_second_wrapper_holds`, `test_a_state_leaves_out_a_threads_last_batch_until_the_loop_has_trained_on_it` | An empty queue [looks like a pass that the loop has finished](bug-a-threads-pass-was-refused.md#still-open). |
-| `test_a_state_has_all_that_was_stepped_on_after_the_pass_of_a_thread_that_fell_behind` | Its lead is guessed, and [the counts may only lower the guess](bug-gradients-waited-behind-a-thread.md#still-open). |
-| `test_a_look_of_unknown_length_may_precede_a_loop_that_counts_its_epochs`, `test_a_short_rest_may_be_trained_on_before_the_loop_by_one_that_can_stop` | [Neither the calls nor the source](bug-peeks-and-short-rests.md#still-open) tell a warm-up from training. |
-| `test_a_division_with_no_loader_raises_in_a_jobs_only_epoch` | With no loader, [the dataset cannot see a pass end](bug-checks-guessed-from-one-rank.md). No fix is possible. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
-| `test_unequal_numbers_of_ranks_repeat_at_most_one_sample_each` | [Equal slices and equal steps leave no other way](bug-unequal-ranks.md). |
+| `test_a_division_that_only_its_end_shows_raises_in_a_jobs_only_epoch` | Until the loop ends, [its reads are those of a whole shuffled pass](the-position-is-committed.md#a-division-in-a-jobs-only-epoch). |
 
 ## Masters, security and launches
 

@@ -101,6 +101,15 @@ def test_a_count_that_is_false_raises_and_moves_nothing(socket):
     assert rest_after(socket, loader.state_dict()) == ORDER[16:]
 
 
+@pytest.mark.parametrize("ahead", [False, True])
+def test_a_count_that_fits_two_passes_raises(socket, ahead):
+    loader = new_loader(socket, batch_size=60)
+    list(islice(_batches := iter(loader), 2))
+    list(islice(loader, 2))
+    with pytest.raises(reshuffle.PositionUnknown, match="this pass or the last"):
+        loader.commit(2, ahead=ahead)
+
+
 def test_a_mark_that_goes_back_or_is_anothers_raises(socket):
     loader = new_loader(socket)
     (_, first), (_, second), (_, third) = islice(loader.marked(), 3)

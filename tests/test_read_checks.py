@@ -861,6 +861,15 @@ def test_a_division_with_no_loader_raises_across_machines(up, large_corpus, tmp_
     run_group(tmp_path, divide_by_hand_in_a_group, [cluster.socket(name) for name in cluster.workers])
 
 
+def test_a_division_that_only_its_end_shows_raises_in_a_jobs_only_epoch(up, large_corpus):
+    cluster = up(2, corpus=large_corpus)
+    cluster.epoch(0)
+    dataset, keys = open_dataset(cluster), []
+    with suppress(reshuffle.DividedTwice):
+        keys = [dataset[index] for index in shuffled(len(dataset))[::2]]
+    assert not keys
+
+
 def test_a_division_that_only_its_end_shows_is_logged_as_the_dataset_goes(up, large_corpus, caplog):
     cluster = up(2, corpus=large_corpus)
     cluster.epoch(0)

@@ -107,9 +107,9 @@ class Course:
         tally = current.tally_with(count, ahead=ahead)
         earlier = self._previous and self._previous.tally_with(count, ahead=ahead)
         if earlier and (latest is None or earlier.mark(count) > latest):
-            if tally and ahead and not current.is_named:
+            if tally and (ahead or earlier.is_open) and not current.is_named:
                 raise PositionUnknown(
-                    f"commit({count}, ahead=True) could mean this pass or the last, which still owes that "
+                    f"commit({count}) could mean this pass or the last, which still owes that "
                     "batch. Call loader.set_epoch(epoch) before each pass, or commit marks"
                 )
             tally = tally or earlier

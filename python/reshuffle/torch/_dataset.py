@@ -149,18 +149,11 @@ class Dataset(WorkerDataset[T]):
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
         suspicion = self._checks.check_finished_epoch()
-        # With no process group and no names, only the job says who else reads an epoch that has begun.
-        if members is not None:
-            self._epoch_with_members = epoch
-        is_told = ranks.by_worker or epoch == self._epoch_with_members
-        is_joining = not is_told and (saved or not self._cursor.get().has_epoch)
-        resumes = bool(saved or self._loaded_state or self._loader_resumes)
-        begun = self._job_in(epoch) if is_joining and (self._elastic or resumes) else None
-        takes_all = bool(begun and self._elastic and resumes and self._is_only_member(begun))
+        late = self._latecomer(epoch, saved) if members is None else None
         if members is None and self._elastic:
-            members = begun.members if begun and takes_all else ranks.by_worker
+            members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
         if members is not None:
-            members = sorted(members)
+            members, self._epoch_with_members = sorted(members), None if late else epoch
             ranks.check_membership(epoch, members)
         checkpoint, state = self._resume_point(saved, epoch, members)
         if self._elastic and ranks.by_worker:
@@ -172,8 +165,8 @@ class Dataset(WorkerDataset[T]):
 
         def on_wait(progress: Progress) -> None:
             watch(progress)
-            if takes_all:
-                _survivors.check_ranks_resume(progress, self._timeout)
+            if late:
+                late.check_wait(progress, self._timeout)
 
         part = worker.epoch(
             epoch,
@@ -186,12 +179,8 @@ class Dataset(WorkerDataset[T]):
             on_wait=on_wait,
         )
         ranks.check_membership(epoch, part.members)
-        if begun:
-            _survivors.check_others_read_on(
-                self._socket, begun, part, is_elastic=self._elastic, resumes=resumes
-            )
-            if self._has_lost_its_group() and len(part.members) > 1:
-                raise _survivors.others_may_be_lost(part)
+        if late:
+            late.check_slice(part)
         _survivors.note_slice(self._socket, part)
 
         start = self._start_in(state, part)
@@ -203,15 +192,22 @@ class Dataset(WorkerDataset[T]):
         if suspicion and suspicion.is_confirmed(self._group):
             raise only_a_share(suspicion.ranks)
 
-    def _job_in(self, epoch: int) -> Job | None:
-        job = self._job_in_time()
-        return job if job.epoch == epoch else None
-
-    def _has_lost_its_group(self) -> bool:
-        """Whether a process group on several machines saved the loaded state, and this rank is in none."""
-        machines = len((self._loaded_state or {}).get("local_ranks", ()))
-        had_group = machines > 1 or bool(self._loader_resumes and self._loader_resumes.had_group)
-        return had_group and self._needs_group
+    def _latecomer(self, epoch: int, saved: _state.State | None) -> _survivors.Latecomer | None:
+        """None unless the epoch has begun, and nothing says who else trains on it."""
+        state, loaders = saved or self._loaded_state or {}, self._loader_resumes
+        is_told = self._ranks.by_worker or epoch == self._epoch_with_members
+        if is_told or not (self._elastic or state or loaders) or (self._cursor.get().has_epoch and not saved):
+            return None
+        if (job := self._job_in_time()).epoch != epoch:
+            return None
+        had_group = len(state.get("local_ranks", ())) > 1 or bool(loaders and loaders.had_group)
+        return _survivors.Latecomer(
+            is_elastic=self._elastic,
+            resumes=bool(state or loaders),
+            had_group=had_group and self._needs_group,
+            is_only_member=self._is_only_member(job),
+            trained_with=_survivors.training_members(self._socket, job),
+        )
 
     def _start_in(self, state: _state.State | None, part: Slice) -> int:
         self._may_differ = bool(state and _state.is_by_rank(state))

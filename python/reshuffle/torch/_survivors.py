@@ -4,6 +4,8 @@ It may be the only one left, and need the whole epoch. Or it may have restarted 
 need its old slice. The worker cannot tell which, so where the program has not said, this raises.
 """
 
+from dataclasses import dataclass
+
 from reshuffle import Job, MembershipMismatch, Progress, Slice
 
 # How long a machine's ranks may lie apart when all of them resume.
@@ -23,29 +25,41 @@ def training_members(socket: str, job: Job) -> list[str] | None:
     return last[2] if last and last[:2] == (job.id, job.epoch) else None
 
 
-def check_others_read_on(socket: str, job: Job, part: Slice, *, is_elastic: bool, resumes: bool) -> None:
-    """Raises if the other slices of an epoch that had begun may have lost their trainers."""
-    others = [it for it in part.members if it != part.worker]
-    is_new_here = training_members(socket, job) != part.members
-    if others and ((is_elastic and is_new_here) or (resumes and job.members == [part.worker])):
-        raise others_may_be_lost(part)
+@dataclass(frozen=True)
+class Latecomer:
+    """What is known of such a trainer, if it has named no members."""
 
+    is_elastic: bool
+    resumes: bool
+    """Whether it has loaded a state."""
+    had_group: bool
+    """Whether a process group on several machines saved that state."""
+    is_only_member: bool
+    trained_with: list[str] | None
 
-def others_may_be_lost(part: Slice) -> MembershipMismatch:
-    return MembershipMismatch(
-        f"epoch {part.epoch} is divided among {', '.join(part.members)}, and with no process group this "
-        "trainer cannot tell whether the others still train on their slices. If they do, call "
-        f"dataset.set_epoch({part.epoch}, members={part.members}). If they are lost, run "
-        "`reshuffle members RUN remove` for them, make the dataset with elastic=True, and pass the workers "
-        "that are left as members"
-    )
+    @property
+    def takes_all(self) -> bool:
+        return self.is_elastic and self.resumes and self.is_only_member
 
+    def check_wait(self, progress: Progress, timeout: float | None) -> None:
+        """Raises if it waits for its machine's other ranks, which may be reading on in their old slice."""
+        grace_s = RANKS_GRACE_S if timeout is None else min(RANKS_GRACE_S, max(0.8 * timeout, 3))
+        if self.takes_all and progress.waited_s > grace_s and "local rank" in progress.waiting_for:
+            raise MembershipMismatch(
+                f"only this machine is left, and dividing the epoch anew waits for {progress.waiting_for}; "
+                "restart all of its ranks from the checkpoint"
+            )
 
-def check_ranks_resume(progress: Progress, timeout: float | None) -> None:
-    """Raises if a lone member's rank waits for the machine's others, which may be reading their old slice."""
-    grace_s = RANKS_GRACE_S if timeout is None else min(RANKS_GRACE_S, max(0.8 * timeout, 3))
-    if progress.waited_s > grace_s and "local rank" in progress.waiting_for:
-        raise MembershipMismatch(
-            f"only this machine is left, and dividing the epoch anew waits for {progress.waiting_for}; "
-            "restart all of its ranks from the checkpoint"
-        )
+    def check_slice(self, part: Slice) -> None:
+        """Raises if the epoch's other slices may have lost their trainers."""
+        may_mean_all = self.is_elastic and self.trained_with != part.members
+        if len(part.members) > 1 and (
+            may_mean_all or self.had_group or (self.resumes and self.is_only_member)
+        ):
+            raise MembershipMismatch(
+                f"epoch {part.epoch} is divided among {', '.join(part.members)}, and with no process group "
+                "this trainer cannot tell whether the others still train on their slices. If they do, call "
+                f"dataset.set_epoch({part.epoch}, members={part.members}). If they are lost, run "
+                "`reshuffle members RUN remove` for them, make the dataset with elastic=True, and pass the "
+                "workers that are left as members"
+            )
