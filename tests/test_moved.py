@@ -25,19 +25,7 @@ from cluster import in_parallel
 from reshuffle.torch import Dataset, EpochLoader
 from stop_and_resume import WRAPPERS, fetch_ahead
 from test_dataset import run_group
-from test_epoch_loader import (
-    EPOCHS,
-    Loop,
-    Model,
-    accelerated,
-    copies,
-    fetch_on_a_thread,
-    numbers_in,
-    open_dataset,
-    order,
-    samples_before,
-)  # noqa: F401
-
+from test_epoch_loader import EPOCHS, Loop, Model, accelerated, copies, fetch_on_a_thread, numbers_in, open_dataset, order, samples_before  # noqa: F401
 
 def test_accelerate_steps_at_the_last_batch_of_each_epoch(open_dataset):
     from accelerate import Accelerator

@@ -1,0 +1,87 @@
+# The position is committed, and never inferred
+
+## The problem
+
+0.2.0's `EpochLoader` tried to know which batches had reached the weights in any loop. It hooked every optimizer, patched autograd, and read frames, source and the collector.
+That took 1,962 lines and had 37 known issues, most of them silent. It could not converge: a plain loop after step 5 and a prefetched one after step 4 make the same calls.
+
+So the program says what is done, with `commit`. [The guide](../docs/resuming.md) has the contract.
+
+| a state with no commit means | wrong resumes, of 655 save points in a prototype |
+|---|---|
+| all that was handed out, as in most loaders | 373 |
+| the same, but only while a global hook sees batches and steps alternate | 2 |
+| nothing: saving warns and loading raises (chosen) | 0 |
+
+`tests/loop_judge.py` resumes a program from each distinct save point, on a real worker. Over 201 programs, all 3,672 resumes with commits were exact.
+With the commits taken out, 6,643 were refused, 1 was exact and none was wrong.
+
+## The parts
+
+| module | job |
+|---|---|
+| `_position` | a position, an epoch's span of batches, and the saved state with its notes |
+| `_marks` | marks, the tally that turns a count into a mark, and stages |
+| `_commits`, `_course` | the committed position; which pass comes next, and what is owed |
+| `torch/_epoch_loader`, `torch/_spans` | the public calls; reading a span from a DataLoader |
+
+The first four import no framework. A mark holds its span, so no table of old passes is kept, and a thread can read while another commits.
+
+`end_epoch()` vouches only for what has been handed out. A loop that calls nothing else, and saves in mid-epoch, gets a state that is refused. Had it counted as a commit, that state would repeat half an epoch.
+
+A rank is named by its worker and local rank, since its number in the group may differ in the next launch.
+
+## `i + 1 == len(loader)` after a resume
+
+| option | why not |
+|---|---|
+| `len` is the pass's | It breaks schedulers that are made after the load, and loops that count on from their own checkpoint. |
+| raise at the next pass | A job's last epoch has none. |
+| raise only if `len` is called during the pass | `steps = len(loader)` above the loop stays silent. |
+
+Chosen: a resumed pass raises as it runs out, if the program has ever asked for `len` and never for `next_pass_length`, its commits cover several batches, and the pass ends part-way through such a step with no commit.
+The state notes the step's size, since a rest may be shorter than one step. A pass that owed batches have made longer raises at its start.
+
+This refuses some right programs: one that asks for `len` for its scheduler, and deals with its last gradients after the pass. One call of `next_pass_length` mends that. `list(loader)` and tqdm do not count as asking.
+
+## Ranks with unequal counts
+
+`torch.distributed.checkpoint` keeps one copy of each field, and may take each from another rank. So ranks that had consumed 60 and 75 samples resumed from one of the two.
+
+| option | why not |
+|---|---|
+| a field for each rank | A checkpoint with no such field would not load. |
+| make `state_dict` collective | Programs that save on rank 0 would hang. |
+| the later rank raises if the counts differ, with no waiting | Programs that save a state for each rank were right, and would stop. |
+
+Chosen: the ranks meet in the group's store, for a limited time. If their counts differ, the one field `trained` holds them all, and the resume is exact.
+A rank that stays alone vouches for the others only with a whole number of a DataLoader's batches. A rank that comes late, and finds that claim false, raises.
+A program that saves on rank 0 waits 2 s, once.
+
+A count of bucketed reads was taken for a prefix under `check_reads=False`, or with no DataLoader. The order of reads is now always followed, so that switch no longer saves the checks' time.
+A buffer that is filled in order and emptied out of order shows in no read. Its count is a false statement.
+
+## A lone survivor
+
+With no process group, a trainer that comes to an epoch which has begun may be the only one left, or may have restarted beside others. [The earlier fix](bug-a-lone-survivor-kept-its-old-slice.md) guessed the former.
+Now it takes the whole epoch only if it is elastic, has loaded a state, and is the only member. It keeps its slice if its process has trained on that. Where it could mean either, it raises, and `members=` settles it.
+Validation follows the slice that the process trains on. A trainer that is not elastic and has no state keeps its slice, as before: it has asked for nothing else.
+
+## A division in a job's only epoch
+
+A loop with no loader has no end that we can see, and a whole shuffled pass also goes through 1/N of the samples. But at that point the ranks of a division have read disjoint positions.
+So each publishes its lowest 32, and the last to do so raises if none is shared. Ranks with no group use a file on their machine. A stride, or a block other than the first, needs no comparison.
+
+A whole pass that begins with just the reads of a division is now refused. Ranks that divide by seeds of their own still look like whole passes: that raises at the next `set_epoch`, or is logged as the dataset goes.
+
+## What the stack still decides
+
+The checks look up the stack, and only raise. One such look used to overrule a `StatefulDataLoader`'s stale count. That now goes by the dataset's own reads, and the look raises if it disagrees.
+The first try, "nothing read since `set_epoch`", was silently wrong for a wrapper that begins with other samples.
+
+One use is no check. A loader from stock `accelerator.prepare` calls `set_epoch` with its own count of passes, and the stack tells that call from the program's. It picks the epoch to read, and no position within it.
+
+## Size
+
+The aim was a package of under 5,800 lines, from 7,570. Deleting the inference left 5,608. Marks, stages, states for each rank and the cases above added about 1,100, so the aim is missed.
+The read checks are 1,250 of what remains, and each still catches a silent mistake.
