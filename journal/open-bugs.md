@@ -8,6 +8,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | test | cause |
 |---|---|
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
+| `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_a_division_that_only_its_end_shows_raises_in_a_jobs_only_epoch` | Until the loop ends, [its reads are those of a whole shuffled pass](the-position-is-committed.md#a-division-in-a-jobs-only-epoch). |
 
