@@ -240,8 +240,8 @@ def test_owed_batches_lead_the_epoch_that_the_loop_names(socket, look):
     trained = []
     for number, batch in enumerate(loader, 1):
         trained += places_in([batch])
+        loader.peek(2)
         loader.commit(number)
-        loader.peek()
     assert (trained, loader.next_epoch) == (ORDER[96:], 2)
 
 

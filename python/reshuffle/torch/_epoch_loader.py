@@ -271,8 +271,11 @@ class EpochLoader:
         """Yields each batch of a span, or its `Failure`."""
         batches = self._reader.read(span)
         for taken in range(len(span)):
-            if not self._reader.is_at(span):
+            if not self._reader.holds_dataset:
                 raise _overtaken()
+            if not self._reader.is_at(span):  # a look has gone to the other epoch of a pass with owed batches
+                span = self._open_span(span.epoch)
+                batches = islice(self._reader.read(span), taken, None)
             try:
                 yield next(batches)
             except StopIteration as stop:

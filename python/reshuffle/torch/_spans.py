@@ -36,8 +36,13 @@ class SpanReader:
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_span": None, "_iterators": 0, "_first": [], "_after_first": None}
 
+    @property
+    def holds_dataset(self) -> bool:
+        """Whether nobody else has set the dataset's epoch or state since a span was opened."""
+        return self._generation == self.dataset._generation
+
     def is_at(self, span: Span) -> bool:
-        return span is self._span and self._generation == self.dataset._generation
+        return span is self._span and self.holds_dataset
 
     def open(self, start: Position, most: int | None, *, is_own: bool) -> Span:
         """Waits for the epoch, unless the dataset is there already.
