@@ -240,8 +240,9 @@ def test_owed_batches_lead_the_epoch_that_the_loop_names(socket, look):
     trained = []
     for number, batch in enumerate(loader, 1):
         trained += places_in([batch])
-        loader.peek(2)
+        list(islice(loader, 2 * (number < 14)))
         loader.commit(number)
+        assert number != 2 or json.loads(loader.state_dict()["dataset"])["start"] == 8
     assert (trained, loader.next_epoch) == (ORDER[96:], 2)
 
 

@@ -304,7 +304,8 @@ class EpochLoader:
         if goes_by_length:
             self._lengths.check_start(length)
         epochs = self._epochs_of(current)
-        current.add(tally)
+        if epochs.start == current.start.epoch:  # or else its count is not the pass's
+            current.add(tally)
         try:
             for span in map(self._open_span, epochs):
                 with closing(self._attempts(span)) as batches:
