@@ -101,6 +101,15 @@ def test_a_count_that_is_false_raises_and_moves_nothing(socket):
     assert rest_after(socket, loader.state_dict()) == ORDER[16:]
 
 
+@pytest.mark.parametrize("ahead", [False, True])
+def test_a_count_that_fits_two_passes_raises(socket, ahead):
+    loader = new_loader(socket, batch_size=60)
+    list(islice(_batches := iter(loader), 2))
+    list(islice(loader, 2))
+    with pytest.raises(reshuffle.PositionUnknown, match="this pass or the last"):
+        loader.commit(2, ahead=ahead)
+
+
 def test_a_mark_that_goes_back_or_is_anothers_raises(socket):
     loader = new_loader(socket)
     (_, first), (_, second), (_, third) = islice(loader.marked(), 3)
@@ -231,8 +240,9 @@ def test_owed_batches_lead_the_epoch_that_the_loop_names(socket, look):
     trained = []
     for number, batch in enumerate(loader, 1):
         trained += places_in([batch])
+        list(islice(loader, 2 * (number < 14)))
         loader.commit(number)
-        loader.peek()
+        assert number != 2 or json.loads(loader.state_dict()["dataset"])["start"] == 8
     assert (trained, loader.next_epoch) == (ORDER[96:], 2)
 
 
