@@ -121,6 +121,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ### Trainers
 
+- [Frameworks commit at their step](frameworks-commit-at-their-step.md)
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)

@@ -147,6 +147,12 @@ UNUSUAL = {
         "expected": samples((5, 6)),
     },
     "gradients wait a whole epoch": {"manual": "accumulating", "every": 9},
+    "gradients wait a whole limited epoch": {
+        "manual": "accumulating",
+        "every": 9,
+        "trainer": {"limit_train_batches": 2},
+        "expected": samples(range(2, 7)),
+    },
     "gradients wait for the epoch's start": {"manual": "at_epoch_start"},
     "gradients wait, and a validation drops them": {
         "manual": "accumulating",

@@ -18,6 +18,7 @@ from reshuffle.errors import Error
 COMMAND = ("sh", "-c", f'echo "${SOCKET_VARIABLE}"; exec sleep infinity')
 PR_SET_PDEATHSIG = 1
 LINES_IN_AN_ERROR = 5
+RANK_VARIABLES = ("RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE")
 
 
 class MachineLaunch:
@@ -38,6 +39,8 @@ class MachineLaunch:
         self._last_lines: deque[str] = deque(maxlen=LINES_IN_AN_ERROR)
         self._process = subprocess.Popen(
             [_program(), "run", *flags, "--", *COMMAND],
+            # Only one of the machine's ranks starts it, so it is to see no rank's variables.
+            env={name: it for name, it in os.environ.items() if name not in RANK_VARIABLES},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
