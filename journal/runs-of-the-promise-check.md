@@ -98,7 +98,7 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
-and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../README.md#reshuffle-run).
+and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../docs/known-issues.md#reshuffle-run).
 43036d6 and 0b4fb7c had a fix, which [0b8cd0b undid](bug-a-leftover-held-a-launch-up.md), because it could give one epoch two memberships. At 54112db the same case, by hand, gave up again,
 once with the freeze and once without. It went through when the machine stayed frozen.
 
