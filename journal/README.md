@@ -80,6 +80,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Python and the frameworks
 
+- [The position is committed, and never inferred](the-position-is-committed.md), with [where each old test of loops went](the-tests-of-loops.md)
 - [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart
 - [A map-style dataset](a-map-style-dataset.md): ranks, tails and resuming
 - [Catching a second division, and a second pass](catching-a-second-division.md): mistakes that raise
@@ -120,6 +121,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ### Trainers
 
+- [Frameworks commit at their step](frameworks-commit-at-their-step.md)
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)

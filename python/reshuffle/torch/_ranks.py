@@ -3,14 +3,13 @@
 import os
 import zlib
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import torch.distributed as dist
 
-from reshuffle import Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
-from reshuffle.torch._source import file_digests, share_files
+from reshuffle import Error, Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -29,17 +28,17 @@ class Ranks:
     """How many ranks of the process group read from each worker. None without a process group."""
 
     @classmethod
-    def from_group(cls, worker_name: str, group: "dist.ProcessGroup | None") -> "Ranks":
-        """Exchanges workers' names with the other ranks, in a collective call.
+    def from_group(cls, worker_name: str, job: str, group: "dist.ProcessGroup | None") -> "Ranks":
+        """Exchanges workers' names and jobs with the other ranks, in a collective call.
 
         Ranks are local to each other if they reach the same worker, which holds under any launcher, whatever
         variables it sets.
         """
         places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, os.environ.get(LAUNCH_VARIABLE), file_digests()), group)
-        _check_one_job([it[:2] for it in places])
-        share_files([digests for *_, digests in places], group)
-        names = [name for name, *_ in places]
+        dist.all_gather_object(places, (worker_name, job, os.environ.get(LAUNCH_VARIABLE)), group)
+        names, jobs, launches = zip(*places, strict=True)
+        _check_one_launch(launches)
+        _check_one_job(jobs)
         return cls(names[: dist.get_rank(group)].count(worker_name), names.count(worker_name), Counter(names))
 
     @classmethod
@@ -58,6 +57,18 @@ class Ranks:
     def total(self, members: int) -> int:
         """How many ranks there are on all workers."""
         return sum(self.by_worker.values()) if self.by_worker else members * self.local_ranks
+
+    def check_equal(self, tail: str) -> None:
+        """Raises if equal steps on all ranks would take many samples to be dropped or repeated."""
+        if tail != "uneven" and self.by_worker and len(set(self.per_worker)) > 1:
+            (few, fewest), *_, (many, most) = sorted(self.by_worker.items(), key=lambda it: it[1])
+            raise Error(
+                f"every machine gets an equal slice, but they have unequal numbers of ranks ({few} has "
+                f"{fewest} and {many} has {most}), so tail={tail!r} would leave out or repeat "
+                "many samples. To fix it, give each machine the same number of ranks; or start one "
+                "`reshuffle run`, with its own --dir, for each equal group of ranks; or use "
+                'tail="uneven" with the join() of DistributedDataParallel'
+            )
 
     def check_membership(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
@@ -81,12 +92,22 @@ class Ranks:
             )
 
 
-def _check_one_job(places: list[tuple[str, str | None]]) -> None:
-    """Raises if ranks are of separate launches, given each rank's worker and launch.
+def _check_one_job(jobs: Sequence[str]) -> None:
+    """Raises if the ranks' workers are of different jobs, whose slices would overlap."""
+    for rank, job in enumerate(jobs):
+        if job != jobs[0]:
+            raise MembershipMismatch(
+                f"rank 0 reads from job {jobs[0]} and rank {rank} from job {job}, so their slices would "
+                "overlap; give every rank the socket of a worker of one job"
+            )
+
+
+def _check_one_launch(launches: Sequence[str | None]) -> None:
+    """Raises if ranks are of separate launches.
 
     Each launch divides the whole corpus among its own workers, and would wait for ever for the others'.
     """
-    launched = [(rank, launch) for rank, (_, launch) in enumerate(places) if launch is not None]
+    launched = [(rank, launch) for rank, launch in enumerate(launches) if launch is not None]
     for rank, launch in launched:
         first_rank, first_launch = launched[0]
         if launch != first_launch:
@@ -109,7 +130,8 @@ def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessG
     if differing := [rank for rank, digest in enumerate(digests) if digest != digests[0]]:
         raise StateMismatch(
             f"ranks 0 and {differing[0]} go on from different points (this one from {own:.200}); "
-            "load one rank's state on all of them, and give all the same epoch"
+            "give all ranks the same checkpoint and the same epoch. If 0.2.0 or earlier saved a state for "
+            "each rank, with different counts, finish that epoch with elastic=False on the same ranks"
         )
 
 
