@@ -13,6 +13,8 @@ use crate::key::printable;
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
+pub(crate) const PUT_SHARD_BACK: &str = "put it back, or give --allow-missing-shards if the gap is meant";
 pub(crate) const REPLACE_OR_REPACK: &str =
     "replace it with a whole copy, or pack it again with tar's default blocking factor";
 
@@ -110,7 +112,7 @@ impl CorpusError {
             Self::NoCorpus { .. }
                 | Self::Empty { .. }
                 | Self::Changed { .. }
-                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK, .. }
+                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK | PUT_SHARD_BACK, .. }
         )
     }
 

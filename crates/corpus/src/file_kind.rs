@@ -1,6 +1,8 @@
 //! What a file holds, going by its name and by `--format`.
 
-use std::fmt;
+use std::{fmt, sync::LazyLock};
+
+use regex::bytes::Regex;
 
 use crate::Format;
 
@@ -85,7 +87,7 @@ impl fmt::Display for FileKind {
 
 /// Whether a file may be a corpus by itself. Token files have no ending of their own, so the usual ones count.
 pub fn may_hold_many_samples(path: &[u8]) -> bool {
-    FileKind::by_name(path) != FileKind::Whole || matches!(extension(path), b"bin" | b"json" | b"npy")
+    FileKind::by_name(path) != FileKind::Whole || matches!(extension(path), b"bin" | b"ds" | b"json" | b"npy")
 }
 
 /// The starts of `path` that mark the file as no data: a name or a folder that starts with a dot.
@@ -108,12 +110,26 @@ fn describes_rows(name: &[u8]) -> bool {
     METADATA_NAMES.iter().any(|known| known.as_bytes() == name) || name.starts_with(b"README") || is_map_cache
 }
 
-/// A file in which a format says which of the files beside it count.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The ending of a token file, and that of the file which gives its type and length.
+pub const TOKEN_INDEXES: [(&str, &str); 2] = [(".bin", ".idx"), (".ds", ".ds.metadata")];
+
+/// A file in which a format says what the files beside it hold, or which of them count.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Record {
-    MdsIndex,
+    /// The `index.json` of MDS or LitData.
+    Index,
     DatasetState,
     DatasetDict,
+    DatasetCard,
+    EnergonSplits,
+    /// Of wids, timm or open_clip.
+    ShardIndex,
+    TokenIndex,
+    ParquetSummary,
+    SparkLog,
+    /// Of Databricks.
+    CommitMark,
+    ZarrArray,
     DeltaLog,
     HudiLog,
     IcebergLog,
@@ -135,9 +151,23 @@ impl Record {
             {
                 Some((Self::IcebergLog, folder_of(parent)))
             }
-            (_, b"index.json") => Some((Self::MdsIndex, folder)),
+            (b".nv-meta", b"split.yaml" | b"split.json") => Some((Self::EnergonSplits, folder_of(parent))),
+            (b"_spark_metadata", [b'0'..=b'9', ..]) => Some((Self::SparkLog, folder_of(parent))),
+            (_, b"index.json") => Some((Self::Index, folder)),
             (_, b"state.json") => Some((Self::DatasetState, folder)),
             (_, b"dataset_dict.json") => Some((Self::DatasetDict, folder)),
+            (_, b"README.md") => Some((Self::DatasetCard, folder)),
+            (_, b"shardindex.json" | b"wids-meta.json" | b"_info.json" | b"sizes.json") => {
+                Some((Self::ShardIndex, folder))
+            }
+            (_, b"_metadata") => Some((Self::ParquetSummary, folder)),
+            (_, b".zarray" | b"zarr.json") => Some((Self::ZarrArray, folder)),
+            _ if name.starts_with(b"_started_") || name.starts_with(b"_committed_") => {
+                Some((Self::CommitMark, folder))
+            }
+            _ if TOKEN_INDEXES.iter().any(|(_, index)| name.ends_with(index.as_bytes())) => {
+                Some((Self::TokenIndex, folder))
+            }
             _ => None,
         }
     }
@@ -148,6 +178,8 @@ impl Record {
             b"_delta_log" => Some(Self::DeltaLog),
             b".hoodie" => Some(Self::HudiLog),
             b"metadata" => Some(Self::IcebergLog),
+            b".nv-meta" => Some(Self::EnergonSplits),
+            b"_spark_metadata" => Some(Self::SparkLog),
             _ => Self::of(path).map(|(record, _)| record),
         }
     }
@@ -156,17 +188,29 @@ impl Record {
         matches!(self, Self::DeltaLog | Self::HudiLog | Self::IcebergLog)
     }
 
-    /// What to give `--exclude` for it not to be heeded.
-    pub fn name(self) -> &'static str {
+    /// What to give `--exclude` for it not to be heeded. `None` if that is its file's own name.
+    pub fn name(self) -> Option<&'static str> {
         match self {
-            Self::MdsIndex => "index.json",
-            Self::DatasetState => "state.json",
-            Self::DatasetDict => "dataset_dict.json",
-            Self::DeltaLog => "_delta_log",
-            Self::HudiLog => ".hoodie",
-            Self::IcebergLog => "*.metadata.json",
+            Self::EnergonSplits => Some(".nv-meta"),
+            Self::SparkLog => Some("_spark_metadata"),
+            Self::DeltaLog => Some("_delta_log"),
+            Self::HudiLog => Some(".hoodie"),
+            Self::IcebergLog => Some("*.metadata.json"),
+            _ => None,
         }
     }
+}
+
+/// Hadoop and EMR write such an object for each folder, and a copy of the bucket has it as a file.
+pub fn is_folder_marker(path: &[u8]) -> bool {
+    path.ends_with(b"_$folder$")
+}
+
+/// Whether a file is named as `chunk-0-12.bin` and `chunk-0-12.zstd.bin` are.
+pub fn is_litdata_chunk(path: &[u8]) -> bool {
+    static NAME: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?-u)^chunk-\d+-\d+(\.[\w:]+)?\.bin$").unwrap());
+    path.ends_with(b".bin") && NAME.is_match(file_name(path))
 }
 
 /// The path without an ending such as `.gz`, and that ending without its dot.

@@ -9,7 +9,11 @@ use std::{
 
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
-use crate::{CorpusError, file_kind::Record, key::printable};
+use crate::{
+    CorpusError,
+    file_kind::{Record, file_name},
+    key::printable,
+};
 
 /// The globs of one flag, ready to be applied to one listing.
 pub struct Filter {
@@ -42,6 +46,11 @@ impl Filter {
         Self { is_a_search: true, ..self }
     }
 
+    /// For a listing of all that can be read.
+    pub fn search_of_everything() -> Self {
+        Self { patterns: Vec::new(), is_a_search: true }
+    }
+
     pub fn is_a_search(&self) -> bool {
         self.is_a_search
     }
@@ -61,12 +70,13 @@ impl Filter {
     pub fn hides(&self, path: &[u8]) -> bool {
         if self.is_a_search {
             self.matches(path);
-            return self.unmatched().next().is_none();
+            return !self.patterns.is_empty() && self.unmatched().next().is_none();
         }
         let is_named = |record: Record| {
+            let name = record.name().map_or(file_name(path), str::as_bytes);
             self.patterns
                 .iter()
-                .any(|it| it.name() == record.name() && it.globs.is_match(OsStr::from_bytes(path)))
+                .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
         };
         self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
     }

@@ -10,7 +10,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `key`, `seal`, `error`, `progress`, `parallel` | keys, checksummed records, errors, progress, threads |
+//! | `key`, `seal`, `error`, `doubt`, `progress`, `parallel` | keys, checksummed records, errors, progress, threads |
 //! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
 //! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
@@ -18,6 +18,7 @@
 //! | `staging` | the folder of staged files |
 //! | `index`, `reader` | making a manifest, and reading by it |
 
+mod doubt;
 mod error;
 mod file_kind;
 mod filter;
@@ -36,6 +37,7 @@ mod source;
 mod staging;
 mod synthetic;
 
+pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{IndexOptions, Strays, check_files, index, remake, setting_aside, take_back};
 pub use location::{

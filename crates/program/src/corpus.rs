@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Selection, TokenWindow, default_manifest_path, default_staging_root,
-    earlier_manifest_paths, staging_path,
+    Format, IndexOptions, Location, Selection, TokenWindow, Waiver, default_manifest_path,
+    default_staging_root, earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -37,6 +37,11 @@ pub struct SelectionFlags {
     // journal/bug-held-out-data-was-trained-on.md.
     #[arg(long, value_name = "GLOB")]
     train_on: Vec<String>,
+    /// Accept a corpus that lacks some of its numbered or listed shards, such as a part downloaded on purpose
+    // Admits part of a dataset; nothing else is gained. Off, since a copy that stopped would be trained on
+    // unnoticed. Give it if the gap is meant. See journal/what-a-corpus-says-of-itself.md.
+    #[arg(long)]
+    allow_missing_shards: bool,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -68,7 +73,12 @@ impl SelectionFlags {
                 .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
             train_on: self.train_on.iter().cloned().collect(),
         };
-        CorpusSpec { location: location.absolute(), selection, staging_root: self.staging.clone() }
+        CorpusSpec {
+            location: location.absolute(),
+            selection,
+            waiver: if self.allow_missing_shards { Waiver::MissingShards } else { Waiver::Nothing },
+            staging_root: self.staging.clone(),
+        }
     }
 }
 
@@ -76,6 +86,7 @@ impl SelectionFlags {
 pub struct CorpusSpec {
     pub location: Location,
     pub selection: Selection,
+    pub waiver: Waiver,
     /// `--staging`. Without it, indexing stages nothing.
     pub staging_root: Option<PathBuf>,
 }
@@ -103,13 +114,14 @@ impl CorpusSpec {
     /// For a job, which refuses a corpus that has changed since it was indexed.
     pub fn index_options(&self) -> IndexOptions {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
-        IndexOptions { selection: self.selection.clone(), staging, ..Default::default() }
+        IndexOptions { selection: self.selection.clone(), waiver: self.waiver, staging, ..Default::default() }
     }
 
     /// The same flags again, for a node's command line.
     pub fn to_args(&self) -> Result<Vec<String>> {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
+        args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
         if let Some(root) = &self.staging_root {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }

@@ -10,7 +10,9 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays};
+use reshuffle_corpus::{
+    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Strays, Waiver,
+};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -89,7 +91,8 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
 /// For a node whose digest is checked against a job's. What an `--exclude` matched may be gone by now, but then the
 /// manifest lies apart, where it cannot vouch for a new job's typo.
 pub fn index_to_join(corpus: &CorpusSpec, path: &Path) -> Result<Manifest, CorpusError> {
-    index(&corpus.location, path, &corpus.index_options()).or_else(|error| match error {
+    let options = IndexOptions { waiver: Waiver::Everything, ..corpus.index_options() };
+    index(&corpus.location, path, &options).or_else(|error| match error {
         CorpusError::Unusable { .. } if !corpus.selection.exclude.is_empty() => {
             let options = IndexOptions { has_begun: true, refresh: true, ..corpus.index_options() };
             index(&corpus.location, &path.with_added_extension("joining"), &options).or(Err(error))

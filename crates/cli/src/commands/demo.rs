@@ -53,6 +53,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
     let corpus = CorpusSpec {
+        waiver: Default::default(),
         location: Location::Folder(folder.path().into()),
         selection: Selection::default(),
         staging_root: None,

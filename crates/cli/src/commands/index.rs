@@ -33,8 +33,7 @@ pub fn run(args: Args) -> Result<()> {
     let corpus = args.selection.of(&args.corpus).staged_by_default_in(default_staging_root());
     let path = args.manifest.unwrap_or_else(|| corpus.default_manifest_path());
     let staging = (!args.no_staging).then(|| corpus.staging_path());
-    let options =
-        IndexOptions { refresh: true, has_begun: false, selection: corpus.selection.clone(), staging };
+    let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
     let manifest = indexing::index_again(&corpus.location, &path, &options)?;
     if !args.no_staging {
         indexing::stage(&corpus, &manifest)?;

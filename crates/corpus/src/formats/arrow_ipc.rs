@@ -16,9 +16,11 @@ use arrow_schema::SchemaRef;
 
 use super::{
     Context,
-    arrow_rows::{Projection, RowWriter},
+    arrow_columns::Projection,
+    arrow_rows::RowWriter,
     error::FormatError,
     input::{Input, read_u32, read_vec},
+    schema::RowSchema,
     sink::Sink,
 };
 
@@ -28,7 +30,7 @@ const TRAILER_BYTES: u64 = 10;
 /// Precedes a message's length, except in files from before Arrow 0.15.
 const CONTINUATION: u32 = u32::MAX;
 
-pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Option<RowSchema>, FormatError> {
     if input.read(0..FILE_MAGIC.len() as u64)? == FILE_MAGIC {
         divide_file(input, context, sink)
     } else {
@@ -36,7 +38,11 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
     }
 }
 
-fn divide_file(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
+fn divide_file(
+    input: Input,
+    context: Context,
+    sink: &mut dyn Sink,
+) -> Result<Option<RowSchema>, FormatError> {
     let trailer = input.read_before(input.size(), TRAILER_BYTES)?.try_into().expect("it has this length");
     let footer_bytes = read_footer_length(trailer).map_err(|_| FormatError::Truncated)?;
     let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes as u64)?;
@@ -48,10 +54,14 @@ fn divide_file(input: Input, context: Context, sink: &mut dyn Sink) -> Result<St
         let message = Message::read(&mut &input.read(start..start.saturating_add(bytes))?[..])?;
         decoder.decode(message.ok_or_else(|| FormatError::damaged("its footer lists an empty block"))?)?;
     }
-    Ok(decoder.projection.description)
+    Ok(decoder.writer.schema(decoder.projection))
 }
 
-fn divide_stream(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
+fn divide_stream(
+    input: Input,
+    context: Context,
+    sink: &mut dyn Sink,
+) -> Result<Option<RowSchema>, FormatError> {
     let mut reader = input.decompressed()?;
     let first = Message::read(&mut reader)?.ok_or_else(|| FormatError::damaged("it has no schema"))?;
     let schema = root_as_message(&first.header).map_err(FormatError::damaged)?.header_as_schema();
@@ -62,7 +72,7 @@ fn divide_stream(input: Input, context: Context, sink: &mut dyn Sink) -> Result<
     if !reader.fill_buf()?.is_empty() {
         return Err(FormatError::damaged("more follows the end of its stream"));
     }
-    Ok(decoder.projection.description)
+    Ok(decoder.writer.schema(decoder.projection))
 }
 
 struct Message {

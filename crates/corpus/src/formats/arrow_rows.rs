@@ -1,95 +1,67 @@
 //! Turns Arrow's record batches, from either Parquet or Arrow files, into packed rows.
 
+use std::collections::BTreeMap;
+
 use arrow_array::{Array, RecordBatch, cast::AsArray, downcast_dictionary_array, types::*};
-use arrow_schema::{DataType, Field, Fields, Schema, TimeUnit};
+use arrow_schema::{DataType, Field, TimeUnit};
 use reshuffle_compression::MAX_SAMPLE_BYTES;
 
-use super::{Context, Encoding, error::FormatError, hive::PartitionValue, packed_row::PackedRow, sink::Sink};
+use super::{
+    Encoding,
+    arrow_columns::{Projection, SeenValues},
+    error::FormatError,
+    hive::PartitionValue,
+    packed_row::PackedRow,
+    schema::{Conversion, RowSchema},
+    sink::Sink,
+};
 
 const NANOSECONDS_A_DAY: i128 = 86_400_000_000_000;
-
-/// The columns that were chosen from a file's schema.
-pub struct Projection {
-    /// Rising.
-    pub indices: Vec<usize>,
-    /// The names and types, as far as a trainer could tell them apart.
-    pub description: String,
-    /// Those that the file's path gives.
-    partition: Vec<(String, PartitionValue)>,
-    encoding: Encoding,
-}
-
-impl Projection {
-    pub fn new(schema: &Schema, context: Context, path: &[u8]) -> Result<Self, FormatError> {
-        let (columns, encoding) = (&context.selection.columns, context.encoding);
-        let mut partition = context.partitioning.values(path);
-        partition.retain(|(name, _)| schema.index_of(name).is_err());
-        let names =
-            || schema.fields().iter().map(|it| it.name()).chain(partition.iter().map(|(name, _)| name));
-        if let Some(missing) = columns.iter().find(|column| names().all(|name| name != *column)) {
-            return Err(FormatError::no_column(missing, names()));
-        }
-        partition.retain(|(name, _)| columns.is_empty() || columns.contains(name));
-        let (mut indices, mut described) = (Vec::new(), Vec::new());
-        for (index, field) in schema.fields().iter().enumerate() {
-            if columns.is_empty() || columns.contains(field.name()) {
-                let kind = describe(field.data_type()).ok_or_else(|| {
-                    let (name, kind) = (field.name(), field.data_type());
-                    let problem =
-                        format!("has the column {name:?} of type {kind}, which reshuffle does not read");
-                    FormatError::refused(problem, "name the others in --columns")
-                })?;
-                indices.push(index);
-                described.push(format!("{}: {kind}", field.name()));
-            }
-        }
-        described.sort();
-        Ok(Self { indices, description: described.join(", "), partition, encoding })
-    }
-}
-
-/// Gives one name to types that differ only in their layout. `None` for a type that [`pack`] does not know.
-fn describe(kind: &DataType) -> Option<String> {
-    use DataType::*;
-    let describe_all = |fields: &Fields| {
-        let each =
-            fields.iter().map(|field| Some(format!("{}: {}", field.name(), describe(field.data_type())?)));
-        Some(each.collect::<Option<Vec<_>>>()?.join(", "))
-    };
-    Some(match kind {
-        Utf8 | LargeUtf8 | Utf8View => "string".into(),
-        Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => "binary".into(),
-        List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) => {
-            format!("list<{}>", describe(item.data_type())?)
-        }
-        Struct(fields) => format!("struct<{}>", describe_all(fields)?),
-        Map(entries, _) => format!("map<{}>", describe(entries.data_type())?),
-        Dictionary(_, values) => describe(values)?,
-        Interval(_) | Union(..) | RunEndEncoded(..) => return None,
-        plain => plain.to_string().to_lowercase(),
-    })
-}
 
 /// Numbers the rows of one file across its batches.
 pub struct RowWriter<'a> {
     sink: &'a mut dyn Sink,
     row: PackedRow,
+    /// By column.
+    seen: BTreeMap<String, SeenValues>,
     pub rows: u64,
 }
 
 impl<'a> RowWriter<'a> {
     pub fn new(sink: &'a mut dyn Sink) -> Self {
-        Self { sink, row: PackedRow::default(), rows: 0 }
+        Self { sink, row: PackedRow::default(), seen: BTreeMap::new(), rows: 0 }
+    }
+
+    /// That of all the rows that were written. `None` if there were none.
+    pub fn schema(self, projection: Projection) -> Option<RowSchema> {
+        let mut schema = projection.schema;
+        for (column, seen) in &self.seen {
+            seen.refine(column, &mut schema);
+        }
+        (self.rows > 0).then_some(schema)
     }
 
     /// The batch must hold only columns that the projection chose.
     pub fn write(&mut self, batch: &RecordBatch, projection: &Projection) -> Result<(), FormatError> {
+        let Conversion { dropped, to_integers } = &projection.conversion;
+        let mut kept = Vec::new();
+        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            self.seen.entry(field.name().clone()).or_default().add(column);
+            let integers =
+                column.as_primitive_opt::<Float64Type>().filter(|_| to_integers.contains(field.name()));
+            if !dropped.contains(field.name()) {
+                kept.push((field, column, integers));
+            }
+        }
         for index in 0..batch.num_rows() {
             self.row.clear();
-            self.row.map(batch.num_columns() + projection.partition.len());
-            for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            self.row.map(kept.len() + projection.partition.len());
+            for &(field, column, integers) in &kept {
                 self.row.text(field.name());
-                pack(field, column, index, projection.encoding, &mut self.row)?;
+                match integers.filter(|floats| floats.is_valid(index)) {
+                    Some(floats) => self.row.signed(floats.value(index) as i64),
+                    None => pack(field, column, index, projection.encoding, &mut self.row)?,
+                }
             }
             for (name, value) in &projection.partition {
                 self.row.text(name);

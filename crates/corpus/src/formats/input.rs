@@ -6,7 +6,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use super::error::FormatError;
+use super::{error::FormatError, gzip::GzipMembers};
 use crate::{
     CorpusError,
     file_kind::split_compression,
@@ -114,7 +114,7 @@ impl<'a> Input<'a> {
 /// Gives the reader back if it does not start as gzip or zstd do.
 pub fn decompressor<'a, R: BufRead + 'a>(mut reader: R) -> io::Result<Result<Box<dyn Read + 'a>, R>> {
     Ok(match reader.fill_buf()? {
-        [0x1f, 0x8b, 8, ..] => Ok(Box::new(flate2::bufread::MultiGzDecoder::new(reader))),
+        [0x1f, 0x8b, 8, ..] => Ok(Box::new(GzipMembers::new(reader))),
         // Parallel compressors start with a frame that is to be skipped.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
             let mut decoder = zstd::Decoder::with_buffer(reader)?;

@@ -10,14 +10,14 @@ use reshuffle_compression::MAX_SAMPLE_BYTES;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use super::{error::FormatError, sink::Sink};
+use super::{error::FormatError, schema::RowSchema, sink::Sink};
 
-/// Blank lines are not rows.
+/// Blank lines are not rows. In the schema, a chosen column that no line has is left without a type.
 pub fn divide(
     mut reader: impl BufRead,
     columns: &BTreeSet<String>,
     sink: &mut dyn Sink,
-) -> Result<(), FormatError> {
+) -> Result<Option<RowSchema>, FormatError> {
     let (mut line, mut rows, mut never_seen) = (Vec::new(), 0, columns.clone());
     for line_number in 1u64.. {
         line.clear();
@@ -41,12 +41,8 @@ pub fn divide(
         sink.write_row(rows, row.ok_or_else(|| damaged("is not a whole JSON object"))?.as_bytes())?;
         rows += 1;
     }
-    match never_seen.first() {
-        Some(column) if rows > 0 => {
-            Err(FormatError::refused(format!("has no column {column:?} in any line"), "correct --columns"))
-        }
-        _ => Ok(()),
-    }
+    let seen = columns.iter().map(|column| (&column[..], (!never_seen.contains(column)).then_some("JSON")));
+    Ok((rows > 0 && !columns.is_empty()).then(|| RowSchema::flat(seen)))
 }
 
 fn is_object(text: &str) -> bool {

@@ -18,6 +18,7 @@ use super::{
     input::{Input, read_u32, read_vec},
     mds_index::{Hashing, ListedFile},
     packed_row::PackedRow,
+    schema::RowSchema,
     sink::Sink,
 };
 
@@ -41,7 +42,7 @@ pub fn divide(
     listed: Option<&ListedFile>,
     chosen: &BTreeSet<String>,
     sink: &mut dyn Sink,
-) -> Result<String, FormatError> {
+) -> Result<RowSchema, FormatError> {
     let mut stored = Hashing::new(input.reader(), listed);
     let (schema, rows) = divide_unpacked(input.decompress(BufReader::new(&mut stored))?, chosen, sink)?;
     if let Some(listed) = listed {
@@ -55,7 +56,7 @@ fn divide_unpacked(
     mut reader: impl BufRead,
     chosen: &BTreeSet<String>,
     sink: &mut dyn Sink,
-) -> Result<(String, u32), FormatError> {
+) -> Result<(RowSchema, u32), FormatError> {
     let count = read_u32(&mut reader)?;
     let offsets = (0..=count).map(|_| read_u32(&mut reader).map(u64::from)).collect::<Result<Vec<_>, _>>()?;
     let table_bytes = 4 * (1 + offsets.len() as u64);
@@ -78,9 +79,8 @@ fn divide_unpacked(
     if !reader.fill_buf()?.is_empty() {
         return Err(FormatError::damaged("more follows its last record"));
     }
-    let described = columns.iter().filter(|column| column.is_chosen);
-    let described = Vec::from_iter(described.map(|column| format!("{}: {}", column.name, column.encoding)));
-    Ok((described.join(", "), count))
+    let chosen = columns.iter().filter(|column| column.is_chosen);
+    Ok((RowSchema::flat(chosen.map(|column| (&column.name[..], Some(&column.encoding[..])))), count))
 }
 
 fn columns(json: &[u8], chosen: &BTreeSet<String>) -> Result<Vec<Column>, FormatError> {

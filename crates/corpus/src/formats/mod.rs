@@ -1,9 +1,11 @@
 //! Divides a file into samples. Each format reads an [`Input`] and writes to a [`Sink`].
 
+mod arrow_columns;
 mod arrow_ipc;
 mod arrow_rows;
 mod encoding;
 mod error;
+mod gzip;
 mod hive;
 mod input;
 mod jsonl;
@@ -14,8 +16,12 @@ mod parquet;
 mod parquet_depth;
 mod parquet_pages;
 mod parquet_types;
+mod schema;
+mod signatures;
 mod sink;
 mod tar;
+mod token_header;
+mod token_index;
 mod tokens;
 mod whole_file;
 
@@ -26,7 +32,10 @@ pub use error::FormatError;
 pub use hive::Partitioning;
 pub use input::{Input, read_pieces};
 pub use mds_index::{ListedFile, MdsIndex};
+pub use parquet::summary as parquet_summary;
+pub use schema::{Conflict, Conversion, Conversions, RowSchema, SharedSchema, conversion_hash};
 pub use sink::{Extent, InPlace, Sink};
+pub use token_index::TokenIndex;
 
 use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};
 
@@ -37,6 +46,7 @@ pub struct Context<'a> {
     pub partitioning: &'a Partitioning,
     /// What `index.json` says of an MDS shard.
     pub listed: Option<&'a ListedFile>,
+    pub conversions: &'a Conversions,
     pub encoding: Encoding,
     /// A manifest has the file's samples, and its hashes will judge them. No check that came later may refuse it.
     pub is_indexed: bool,
@@ -55,8 +65,8 @@ impl Context<'_> {
 /// What dividing a file finds, besides its samples.
 #[derive(Default)]
 pub struct Found {
-    /// The names and types of the columns, if the format has a schema.
-    pub schema: Option<String>,
+    /// `None` if it has no rows, or they may have any columns.
+    pub schema: Option<RowSchema>,
     /// How many entries of a shard are no data.
     pub left_out: u64,
 }
@@ -68,10 +78,10 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
     let divide = || {
         let mut found = Found::default();
         match kind {
-            FileKind::Parquet => found.schema = Some(parquet::divide(input, context, sink)?),
-            FileKind::Arrow => found.schema = Some(arrow_ipc::divide(input, context, sink)?),
+            FileKind::Parquet => found.schema = parquet::divide(input, context, sink)?,
+            FileKind::Arrow => found.schema = arrow_ipc::divide(input, context, sink)?,
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
-            FileKind::Jsonl => jsonl::divide(input.decompressed()?, columns, sink)?,
+            FileKind::Jsonl => found.schema = jsonl::divide(input.decompressed()?, columns, sink)?,
             FileKind::Tar => found.left_out = tar::divide(input.reader(), context, sink)?,
             FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, context, sink)?,
             FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), sink)?,
@@ -83,5 +93,15 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
     let outcome = catch_unwind(AssertUnwindSafe(divide));
     outcome
         .unwrap_or_else(|_| Err(FormatError::damaged("its reader gave up")))
-        .map_err(|error| error.about(input.source.name(&input.file.path), kind))
+        .map_err(|error| with_true_cause(error, input).about(input.source.name(&input.file.path), kind))
+}
+
+/// To its format's reader, a pointer to a file that was never fetched only looks damaged.
+fn with_true_cause(error: FormatError, input: Input) -> FormatError {
+    let may_be_a_pointer = matches!(error, FormatError::Damaged(_) | FormatError::Truncated)
+        && input.size() <= signatures::MAX_POINTER_BYTES;
+    let bytes = may_be_a_pointer.then(|| input.read(0..input.size()).ok()).flatten();
+    bytes
+        .and_then(|bytes| signatures::refuse_stand_in(&input.file.path, &bytes, input.size()).err())
+        .unwrap_or(error)
 }

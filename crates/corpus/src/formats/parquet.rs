@@ -1,22 +1,22 @@
 //! Parquet, a row group at a time. Only the footer and the chosen columns are read, each byte once.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    panic::catch_unwind,
+};
 
 use bytes::Bytes;
 use parquet::{
     DecodeResult,
     arrow::{ProjectionMask, arrow_reader::ArrowReaderOptions, push_decoder::ParquetPushDecoderBuilder},
     basic::{Compression, Type},
-    file::metadata::{ParquetMetaData, ParquetMetaDataReader},
+    file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData},
 };
 
 use super::{
-    Context,
-    arrow_rows::{Projection, RowWriter},
-    error::FormatError,
-    input::Input,
-    parquet_depth, parquet_pages, parquet_types,
-    sink::Sink,
+    Context, arrow_columns::Projection, arrow_rows::RowWriter, error::FormatError, input::Input,
+    parquet_depth, parquet_pages, parquet_types, schema::RowSchema, sink::Sink,
 };
 
 /// The footer's length, and the magic bytes.
@@ -25,8 +25,11 @@ const TRAILER_BYTES: u64 = 8;
 const BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_ROWS: u64 = 256;
 
-pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<String, FormatError> {
-    let footer = read_footer(input)?;
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Option<RowSchema>, FormatError> {
+    let footer = with_true_total(read_footer(input.size(), |end, bytes| input.read_before(end, bytes))?)?;
+    if footer.file_metadata().num_rows() == 0 {
+        return Ok(None);
+    }
     let schema = parquet_types::schema(footer.file_metadata(), context.encoding)?;
     let projection = Projection::new(&schema, context, &input.file.path)?;
     let options = ArrowReaderOptions::new().with_schema(schema.into());
@@ -65,7 +68,7 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
                 }
             }
             DecodeResult::Data(batch) => writer.write(&batch, &projection)?,
-            DecodeResult::Finished if writer.rows == rows => return Ok(projection.description),
+            DecodeResult::Finished if writer.rows == rows => return Ok(writer.schema(projection)),
             DecodeResult::Finished => {
                 return Err(FormatError::damaged(format!("it holds {} of its {rows} rows", writer.rows)));
             }
@@ -73,13 +76,51 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Str
     }
 }
 
-fn read_footer(input: Input) -> Result<ParquetMetaData, FormatError> {
-    let footer_bytes = match input.read_before(input.size(), TRAILER_BYTES)?[..] {
+/// The paths of the files that a `_metadata` file has the row groups of. `None` if it is no Parquet.
+pub fn summary(file: &[u8]) -> Option<BTreeSet<String>> {
+    let before = |end: u64, bytes: u64| {
+        let start = end.checked_sub(bytes).ok_or(FormatError::Truncated)?;
+        Ok(file[start as usize..end as usize].to_vec())
+    };
+    let footer = catch_unwind(|| read_footer(file.len() as u64, before).ok()).ok()??;
+    let chunks = footer.row_groups().iter().filter_map(|group| group.columns().first());
+    Some(chunks.filter_map(|chunk| chunk.file_path()).map(String::from).collect())
+}
+
+/// Some writers leave the footer's total of rows at 0, or too low. pyarrow and DuckDB go by the row groups, but the
+/// library here reads no more at once than that total.
+fn with_true_total(footer: ParquetMetaData) -> Result<ParquetMetaData, FormatError> {
+    let (file, groups) = (footer.file_metadata(), footer.row_groups());
+    let has_values = |group: &RowGroupMetaData| group.columns().iter().any(|chunk| chunk.num_values() > 0);
+    if groups.iter().any(|group| group.num_rows() <= 0 && has_values(group)) {
+        return Err(FormatError::damaged("its footer counts no rows in a row group that has values"));
+    }
+    let rows = groups.iter().map(RowGroupMetaData::num_rows).fold(0, i64::saturating_add);
+    if rows <= file.num_rows() {
+        return Ok(footer);
+    }
+    let file = FileMetaData::new(
+        file.version(),
+        rows,
+        file.created_by().map(String::from),
+        file.key_value_metadata().cloned(),
+        file.schema_descr_ptr(),
+        file.column_orders().cloned(),
+    );
+    Ok(ParquetMetaData::new(file, groups.to_vec()))
+}
+
+/// `read_before` is as [`Input::read_before`].
+fn read_footer(
+    size: u64,
+    read_before: impl Fn(u64, u64) -> Result<Vec<u8>, FormatError>,
+) -> Result<ParquetMetaData, FormatError> {
+    let footer_bytes = match read_before(size, TRAILER_BYTES)?[..] {
         [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
         [.., b'P', b'A', b'R', b'E'] => return Err(FormatError::refused("is encrypted", "decrypt it first")),
         _ => return Err(FormatError::Truncated),
     };
-    let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes.into())?;
+    let footer = read_before(size - TRAILER_BYTES, footer_bytes.into())?;
     if !parquet_depth::is_shallow(&footer) {
         return Err(FormatError::damaged("its footer cannot be read, or nests its schema too deeply"));
     }

@@ -1,22 +1,25 @@
-//! A flat array of tokens, raw or in NumPy's `.npy`, cut into windows that do not overlap.
+//! A flat array of tokens, with or without a header, cut into windows that do not overlap.
 
-use std::io::BufRead;
+use std::{cmp::Ordering, io::BufRead};
 
 use super::{
     error::FormatError,
-    input::{Input, read_pieces, read_u32, read_vec},
+    input::{Input, read_pieces},
+    signatures,
     sink::Sink,
+    token_header::TokenHeader,
+    token_index::{INDEX_MAGIC, OLDER_INDEX_MAGIC},
 };
 use crate::{
     TokenWindow,
+    error::CORRECT_TOKEN_BYTES,
     file_kind::{FileKind, split_compression},
     key::SampleName,
 };
 
-const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 /// How files start that hold tokens, but not as a flat array: gzip, zstd, zip (as `.npz` and `.pt` are), xz, LZ4,
-/// Parquet, Arrow and HDF5.
-const CONTAINERS: [&[u8]; 9] = [
+/// Parquet, Arrow, HDF5 and Megatron's indexes.
+const CONTAINERS: [&[u8]; 11] = [
     b"\x1f\x8b\x08\x00",
     b"\x1f\x8b\x08\x08",
     b"\x28\xb5\x2f\xfd",
@@ -26,30 +29,25 @@ const CONTAINERS: [&[u8]; 9] = [
     b"PAR1\x15",
     b"ARROW1\0\0",
     b"\x89HDF\r\n",
+    INDEX_MAGIC,
+    OLDER_INDEX_MAGIC,
 ];
 
 /// Tokens after the last whole window are left out.
 pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<(), FormatError> {
     let (mut reader, token_bytes) = (input.reader(), u64::from(window.token_bytes.get()));
     let first = reader.fill_buf()?;
-    let is_packed = split_compression(&input.file.path).1.is_some()
-        || input.file.path.ends_with(b".safetensors")
-        || FileKind::by_name(&input.file.path) != FileKind::Whole
-        || CONTAINERS.iter().any(|magic| first.starts_with(magic));
-    if is_packed {
-        let problem = "is compressed or in another format, and not a flat array of tokens";
-        return Err(FormatError::refused(
-            problem,
-            "unpack it to a .bin or .npy file, or leave it out with --exclude",
-        ));
-    }
-    let is_npy = first.starts_with(NPY_MAGIC);
-    let start = if is_npy { skip_npy_header(&mut reader, input.size(), token_bytes)? } else { 0 };
+    refuse_other_formats(&input.file.path, first, input.size())?;
+    let start = match TokenHeader::parse(first, input.size())? {
+        Some(header) => check_header(&header, input.size(), window).map(|()| header.bytes)?,
+        None => 0,
+    };
+    read_pieces(&mut reader, start, |_| Ok(()))?;
     let bytes = input.size() - start;
     if !bytes.is_multiple_of(token_bytes) {
         let problem =
             format!("is truncated, or its {bytes} bytes are not tokens of {token_bytes} bytes each");
-        return Err(FormatError::refused(problem, "correct --token-bytes, or leave it out with --exclude"));
+        return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
     }
     for number in 0..bytes / window.bytes() {
         read_pieces(&mut reader, window.bytes(), |piece| sink.write(piece))?;
@@ -58,28 +56,50 @@ pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<
     Ok(())
 }
 
-/// Checks the header against the file's size and the width of a token. Returns the header's size.
-fn skip_npy_header(reader: &mut impl BufRead, file_bytes: u64, token_bytes: u64) -> Result<u64, FormatError> {
-    let (prefix_bytes, text_bytes) = match read_vec(reader, 8)?[NPY_MAGIC.len()] {
-        1 => (10, read_vec(reader, 2).map(|length| u16::from_le_bytes([length[0], length[1]]))?.into()),
-        _ => (12, u64::from(read_u32(reader)?)),
-    };
-    let text = String::from_utf8_lossy(&read_vec(reader, text_bytes)?).replace(' ', "");
-    let between = |open: &str, close: char| Some(text.split_once(open)?.1.split_once(close)?.0);
-    let tokens = between("'shape':(", ')').and_then(|shape| {
-        shape.split_terminator(',').try_fold(1u64, |tokens, length| tokens.checked_mul(length.parse().ok()?))
-    });
-    let (Some(dtype), Some(tokens)) = (between("'descr':'", '\''), tokens) else {
-        return Err(FormatError::damaged("its .npy header gives no type or no shape"));
-    };
-    let is_expected = ["<u", "<i", "|u", "|i"].iter().any(|kind| dtype == format!("{kind}{token_bytes}"));
-    if !is_expected || !text.contains("'fortran_order':False") {
-        let problem = format!("holds {dtype:?}, not integers of {token_bytes} bytes in C order");
-        return Err(FormatError::refused(problem, "correct --token-bytes, or leave it out with --exclude"));
+fn refuse_other_formats(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), FormatError> {
+    const UNPACK: &str = "unpack it to a .bin or .npy file, or leave it out with --exclude";
+    signatures::refuse_stand_in(path, start, file_bytes)?;
+    if let Some(format) = signatures::records_by_start(path, start, file_bytes) {
+        return Err(FormatError::refused(
+            format!("is in {format}'s format, and not a flat array of tokens"),
+            UNPACK,
+        ));
     }
-    let header_bytes = prefix_bytes + text_bytes;
-    if tokens.checked_mul(token_bytes) != Some(file_bytes - header_bytes) {
-        return Err(FormatError::Truncated);
+    let is_safetensors = path.ends_with(b".safetensors") || start.get(3..10) == Some(b"\0\0\0\0\0{\"");
+    // The start of a frame, whose length is a u64.
+    let is_pickle = matches!(start, [0x80, 4 | 5, 0x95, _, _, _, _, 0, 0, 0, 0, ..]);
+    let is_packed = split_compression(path).1.is_some()
+        || FileKind::by_name(path) != FileKind::Whole
+        || CONTAINERS.iter().any(|magic| start.starts_with(magic));
+    if is_packed || is_safetensors || is_pickle {
+        return Err(FormatError::refused(
+            "is compressed or in another format, and not a flat array of tokens",
+            UNPACK,
+        ));
     }
-    Ok(header_bytes)
+    Ok(())
+}
+
+fn check_header(header: &TokenHeader, file_bytes: u64, window: TokenWindow) -> Result<(), FormatError> {
+    let token_bytes = u64::from(window.token_bytes.get());
+    if let Some(problem) = header.token_type.contradiction(token_bytes) {
+        return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
+    }
+    match header.tokens.saturating_mul(token_bytes).saturating_add(header.bytes).cmp(&file_bytes) {
+        Ordering::Greater => return Err(FormatError::Truncated),
+        Ordering::Less => {
+            return Err(FormatError::damaged(format!(
+                "more follows the {} tokens that its header counts",
+                header.tokens
+            )));
+        }
+        Ordering::Equal => {}
+    }
+    match header.row_tokens {
+        Some(row) if !row.is_multiple_of(window.tokens.get().into()) => Err(FormatError::refused(
+            format!("holds sequences of {row} tokens, and --window {} would cut across them", window.tokens),
+            "give --window their length, or save the array flat if windows may span sequences",
+        )),
+        _ => Ok(()),
+    }
 }

@@ -1,11 +1,19 @@
 //! A file that is one sample, and the signs that it is not one whatever its name says.
 
-use std::io::{BufRead, Read};
+use std::{
+    io::{BufRead, Read},
+    sync::LazyLock,
+};
+
+use regex::bytes::Regex;
 
 use super::{
     error::FormatError,
     input::{Input, decompressor, read_pieces},
+    signatures::{self, END_BYTES},
     sink::Sink,
+    token_header::TokenHeader,
+    token_index::{INDEX_MAGIC, OLDER_INDEX_MAGIC},
 };
 use crate::{
     Format,
@@ -19,26 +27,48 @@ const START_BYTES: u64 = 512;
 /// How far a compressed file is searched for the end of its first line.
 const MAX_FIRST_LINE_BYTES: u64 = 16 << 20;
 
+/// A table or a container that is numbered like a shard. Under another name it may well be one sample.
+static NUMBERED_CONTAINER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)\d{4}-of-\d{4,}\.(csv|tsv|zip|h5|hdf5|npz|pt|pkl|safetensors|msgpack)$").unwrap()
+});
+
 pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), FormatError> {
-    let (mut reader, mut lines) = (input.reader(), JsonLines::No);
+    let (mut reader, mut lines, mut end) = (input.reader(), JsonLines::No, Vec::new());
     if format != Format::Files {
-        refuse_collection(&input.file.path, reader.fill_buf()?)?;
-        lines = JsonLines::at(reader.fill_buf()?);
+        let start = reader.fill_buf()?;
+        signatures::refuse_stand_in(&input.file.path, start, input.size())?;
+        refuse_collection(&input.file.path, start, input.size())?;
+        lines = JsonLines::at(start);
     }
     read_pieces(&mut reader, input.size(), |piece| {
         lines.scan(piece)?;
+        end.extend(&piece[piece.len().saturating_sub(END_BYTES)..]);
+        end.drain(..end.len().saturating_sub(END_BYTES));
         sink.write(piece)
     })?;
-    sink.end_sample(SampleName::WholeFile, 0)
+    match signatures::records_by_end(&end) {
+        Some(name) if format != Format::Files => Err(is_not_read(name)),
+        _ => sink.end_sample(SampleName::WholeFile, 0),
+    }
 }
 
 /// Goes by the file's first bytes, since Hive and Athena, for example, give their files no extension.
-fn refuse_collection(path: &[u8], start: &[u8]) -> Result<(), FormatError> {
-    if matches!(extension(split_compression(path).0), b"avro" | b"orc" | b"tfrecord" | b"tfrecords") {
-        return Err(FormatError::refused(
-            "holds many samples, in a format that reshuffle does not read",
-            OR_ELSE,
-        ));
+fn refuse_collection(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), FormatError> {
+    if let Some(name) = signatures::records_by_start(path, start, file_bytes) {
+        return Err(is_not_read(name));
+    }
+    let unpacked = split_compression(path).0;
+    if NUMBERED_CONTAINER.is_match(unpacked) {
+        return Err(is_not_read(&format!("shards of .{}", extension(unpacked).escape_ascii())));
+    }
+    // Files such as `.nemo` and `.cbt` are tars too, and are one sample each.
+    if is_tar(start) && extension(path).iter().all(u8::is_ascii_digit) {
+        return Err(FormatError::refused("looks like a tar shard, but is not named .tar", OR_ELSE));
+    }
+    let is_token_index = [INDEX_MAGIC, OLDER_INDEX_MAGIC].iter().any(|magic| start.starts_with(magic));
+    if is_token_index || matches!(TokenHeader::of_trainer(start, file_bytes), Ok(Some(_))) {
+        let problem = "holds or indexes tokens, whose windows are samples only under --format tokens";
+        return Err(FormatError::refused(problem, OR_ELSE));
     }
     match start {
         [b'P', b'A', b'R', b'1', 0x15, ..] => Err(looks_like("Parquet", Format::Parquet)),
@@ -53,7 +83,7 @@ fn refuse_collection(path: &[u8], start: &[u8]) -> Result<(), FormatError> {
 fn refuse_compressed_collection(mut unpacked: impl Read) -> Result<(), FormatError> {
     let mut start = Vec::new();
     _ = (&mut unpacked).take(START_BYTES).read_to_end(&mut start);
-    if start.get(257..262) == Some(b"ustar") {
+    if is_tar(&start) {
         return Err(FormatError::refused(
             "looks like a compressed tar shard, but is not named .tar.gz or .tar.zst",
             OR_ELSE,
@@ -66,10 +96,21 @@ fn refuse_compressed_collection(mut unpacked: impl Read) -> Result<(), FormatErr
     lines.scan(&start)
 }
 
+fn is_tar(start: &[u8]) -> bool {
+    matches!(start.get(257..265), Some(b"ustar\x0000" | b"ustar  \0"))
+}
+
 fn is_arrow_stream(start: &[u8]) -> bool {
     let header = start.strip_prefix(&[0xff; 4]).and_then(|rest| rest.get(4..));
     let message = header.and_then(|header| arrow_ipc::root_as_message(header).ok());
     message.is_some_and(|message| message.header_as_schema().is_some())
+}
+
+fn is_not_read(format: &str) -> FormatError {
+    FormatError::refused(
+        format!("holds many samples, in a format that reshuffle does not read ({format})"),
+        OR_ELSE,
+    )
 }
 
 fn looks_like(kind: &str, format: Format) -> FormatError {

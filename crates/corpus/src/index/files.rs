@@ -1,6 +1,6 @@
 //! Indexes files and objects: lists them, and reads those that are not yet known.
 
-use std::{path::Path, sync::OnceLock};
+use std::path::Path;
 
 use super::{
     checkpoint::Checkpoint,
@@ -8,13 +8,16 @@ use super::{
     indexed_file::{ByPath, IndexedFile},
     listing::{Listing, names},
     options::IndexOptions,
-    ranking, validation,
+    ranking,
+    schemas::{self, SchemaCheck},
+    validation,
+    vetting::Vetting,
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest, Selection,
     file_kind::FileKind,
     filter::Filter,
-    formats::{Context, Encoding, Input, Partitioning},
+    formats::{Context, Conversions, Encoding, Input, Partitioning, conversion_hash},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
@@ -35,8 +38,24 @@ pub fn index(
     meter: &ProgressMeter,
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
-    let Listing { files, listed, unmatched, skips_metadata, fingerprint, mut findings } =
+    let Listing { files, records, listed, mut unmatched, skips_metadata, fingerprint, mut findings } =
         Listing::of(source, selection, meter)?;
+    let validation = validation::filter(source.location(), selection, &files)?;
+    let train_on = Filter::new("--train-on", &selection.train_on)?;
+    let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
+    let exclude = Filter::new("--exclude", &selection.exclude)?;
+    let vetting = Vetting {
+        source,
+        selection,
+        files: &files,
+        records: &records,
+        exclude: &exclude,
+        is_decided: &is_decided,
+        meter,
+    };
+    findings.doubt = vetting.first_doubt()?;
+    // A glob may name a shard that is missing.
+    unmatched.retain(|glob| exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = options.has_begun || !options.refresh && old.is_some();
     if !unmatched.is_empty() && !has_begun {
@@ -51,9 +70,6 @@ pub fn index(
             return Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"));
         }
     }
-    let validation = validation::filter(source.location(), selection, &files)?;
-    let train_on = Filter::new("--train-on", &selection.train_on)?;
-    let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
     held_out::refuse(source.location(), &files, selection.format, is_decided)?;
     let classes = classes::of(&files, selection, &validation);
     findings.is_relabelled = classes::is_relabelled(&classes, &files, selection, &validation);
@@ -68,11 +84,14 @@ pub fn index(
             return Err(source.changed(b"", Change::Modified));
         }
     }
+    options.raise(findings.doubt.as_ref())?;
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let encoding = Encoding::default();
     let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection, encoding);
+    let unconverted = Conversions::new();
     let context = |file: &File| Context {
+        conversions: &unconverted,
         selection,
         partitioning: &partitioning,
         listed: listed.get(&file.path),
@@ -81,23 +100,42 @@ pub fn index(
     };
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
-    let is_staged = |file: &File| FileKind::of(&file.path, selection.format).is_staged();
-    let folder = options.staging.as_deref().filter(|_| unknown.iter().any(is_staged)).map(StagingFolder::new);
-    let staging = folder.as_ref().map(|folder| folder.lock(source.location(), meter)).transpose()?;
-    let schema = SchemaCheck { source, first: OnceLock::new() };
-    indexed.iter().try_for_each(|file| schema.check(file))?;
-    let read = |file: File| {
-        let indexed = IndexedFile::read(Input::new(source, &file, meter), context(&file), staging.as_ref())?;
-        checkpoint.record(&indexed)?;
-        schema.check(&indexed)?;
-        meter.add(1, 0);
-        Ok(indexed)
+    let folder = options.staging.as_deref().map(StagingFolder::new);
+    let mut staging = None;
+    let mut read_all = |files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
+        if staging.is_none()
+            && files.iter().any(|file| FileKind::of(&file.path, selection.format).is_staged())
+        {
+            staging = folder.as_ref().map(|folder| folder.lock(source.location(), meter)).transpose()?;
+        }
+        let read = |file: File| {
+            let (input, context) =
+                (Input::new(source, &file, meter), Context { conversions, ..context(&file) });
+            let indexed = IndexedFile::read(input, context, staging.as_ref())?;
+            checkpoint.record(&indexed)?;
+            schema.map_or(Ok(()), |schema| schema.check(&indexed))?;
+            meter.add(1, 0);
+            Ok::<_, CorpusError>(indexed)
+        };
+        meter.begin(IndexStage::Hashing, files.len() as u64, files.iter().map(|file| file.stamp.bytes).sum());
+        let mut indexed = Vec::new();
+        for (threads, files) in passes(source, files, selection) {
+            indexed.extend(on_threads(threads, files, read)?);
+        }
+        meter.report();
+        Ok::<_, CorpusError>(indexed)
     };
-    meter.begin(IndexStage::Hashing, unknown.len() as u64, unknown.iter().map(|file| file.stamp.bytes).sum());
-    for (threads, files) in passes(source, unknown, selection) {
-        indexed.extend(on_threads(threads, files, read)?);
+    let schema = SchemaCheck::new(source);
+    indexed.iter().try_for_each(|file| schema.check(file))?;
+    indexed.extend(read_all(unknown, &unconverted, Some(&schema))?);
+    // Only all schemas together say which files differ from the rest, so those are read twice.
+    let conversions = schema.finish(&indexed, selection.format)?;
+    let is_outdated =
+        |it: &mut IndexedFile| it.note.conversion != conversion_hash(&conversions, &it.file.path);
+    let outdated = Vec::from_iter(indexed.extract_if(.., is_outdated).map(|it| it.file));
+    if !outdated.is_empty() {
+        indexed.extend(read_all(outdated, &conversions, None)?);
     }
-    meter.report();
     indexed.sort_unstable_by(|a, b| a.file.path.cmp(&b.file.path));
 
     if let Some(expected) = expected
@@ -106,6 +144,7 @@ pub fn index(
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
     meter.begin(IndexStage::Writing, 0, 0);
+    let schemas = schemas::number(&mut indexed);
     let staged = indexed.iter().filter_map(|it| Some(StagedFile { copy: it.copy?, file: it.file.clone() }));
     let without_samples = indexed.iter().filter(|it| it.copy.is_none() && it.samples.is_empty());
     let noted = indexed.iter().filter(|it| it.note != FileNote::default());
@@ -125,7 +164,8 @@ pub fn index(
         without_samples: without_samples.map(|it| it.file.clone()).collect(),
         staged: staged.collect(),
         compressor: reshuffle_compression::compressor(),
-        schema: schema.first.into_inner().map(|(_, schema)| schema),
+        schemas,
+        conversions,
         classes,
         encoding,
         findings,
@@ -199,28 +239,4 @@ pub fn passes(source: &dyn Source, mut files: Vec<File>, selection: &Selection) 
     }
     passes.push((source.useful_concurrency().max(rayon::current_num_threads()), files));
     passes
-}
-
-/// Compares each file's schema with the first one seen, so that a change is found before the rest are read.
-struct SchemaCheck<'a> {
-    source: &'a dyn Source,
-    /// That file's path and schema.
-    first: OnceLock<(Vec<u8>, String)>,
-}
-
-impl SchemaCheck<'_> {
-    fn check(&self, indexed: &IndexedFile) -> Result<(), CorpusError> {
-        let Some(schema) = &indexed.schema else { return Ok(()) };
-        let (first_path, first_schema) =
-            self.first.get_or_init(|| (indexed.file.path.clone(), schema.clone()));
-        if schema == first_schema {
-            return Ok(());
-        }
-        let (ours, theirs) = (printable(schema.as_bytes()), printable(first_schema.as_bytes()));
-        Err(CorpusError::unusable(
-            self.source.name(&indexed.file.path),
-            format!("has the schema ({ours}), but {} has ({theirs})", self.source.name(first_path)),
-            "name the columns that they share in --columns, or leave one out with --exclude",
-        ))
-    }
 }

@@ -62,11 +62,14 @@ pub fn check_files(
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
 }
 
-/// Adds the manifest's files that lie behind a link which listings no longer follow.
+/// Adds the manifest's files that lie behind a link which listings no longer follow, and the empty objects that
+/// they now take for folders.
 fn add_unlisted(own: &mut Vec<File>, location: &Location, expected: &ByPath) {
-    let Location::Folder(folder) = location else { return };
     let is_listed = |file: &File| own.binary_search_by(|it| it.path.cmp(&file.path)).is_ok();
-    let is_there = |file: &File| folder.join(OsStr::from_bytes(&file.path)).is_file();
+    let is_there = |file: &File| match location {
+        Location::Folder(folder) => folder.join(OsStr::from_bytes(&file.path)).is_file(),
+        _ => file.stamp.bytes == 0,
+    };
     let unlisted = expected.values().map(|it| &it.file).filter(|file| !is_listed(file) && is_there(file));
     let unlisted =
         unlisted.map(|it| File { path: it.path.clone(), stamp: Stamp::of_any_version(it.stamp.bytes) });

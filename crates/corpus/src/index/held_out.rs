@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::listing::names;
 use crate::{
     CorpusError, Format, Location,
+    doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, folder_of, split_compression},
     source::File,
 };
@@ -53,11 +54,8 @@ pub fn refuse(
     is_decided: impl Fn(&[u8]) -> bool + Sync,
 ) -> Result<(), CorpusError> {
     let Some(names) = names(find(files, format, is_decided).into_iter()) else { return Ok(()) };
-    Err(CorpusError::unusable(
-        corpus.to_string(),
-        format!("has {names}, which is named like held-out data, beside other data"),
-        "name it in --validation GLOB or --exclude GLOB, or in --train-on GLOB if it is to be trained on",
-    ))
+    let problem = format!("has {names}, which is named like held-out data, beside other data");
+    Err(Doubt::new(DoubtKind::HeldOut, corpus.to_string(), problem).to_error())
 }
 
 fn find(files: &[File], format: Format, is_decided: impl Fn(&[u8]) -> bool + Sync) -> Vec<&File> {
@@ -112,6 +110,12 @@ fn mirrors<'a>(files: &[File], suspects: &[(&'a File, SplitName)]) -> FxHashSet<
 /// Whether a folder is plainly named like the training split, as `train` and `train2017` are.
 pub fn is_training(folder: &[u8]) -> bool {
     split_name(folder, 0).is_some_and(|name| name.is_training() && name.others.is_empty())
+}
+
+/// Whether the name that a dataset gives one of its splits means held-out data. `en` and `dev_Latn` do not.
+pub fn is_held_out(split: &[u8]) -> bool {
+    split_name(split, 0)
+        .is_some_and(|it| !it.is_training() && (it.others.is_empty() || !WEAK.contains(&it.word)))
 }
 
 pub fn names_a_split(folder: &[u8]) -> bool {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Change, CorpusError, Manifest,
     file_kind::FileKind,
-    formats::{self, Context, Extent, InPlace, Input},
+    formats::{self, Context, Extent, InPlace, Input, RowSchema, conversion_hash},
     key::{self, SampleName},
     manifest::{Entry, FileNote, Files, Place, StagedCopy},
     progress::ProgressMeter,
@@ -23,7 +23,7 @@ pub struct IndexedFile {
     pub samples: Vec<Extent>,
     /// Absent if the file is read in place.
     pub copy: Option<StagedCopy>,
-    pub schema: Option<String>,
+    pub schema: Option<Box<RowSchema>>,
     pub note: FileNote,
 }
 
@@ -65,8 +65,13 @@ impl IndexedFile {
             let found = formats::divide(input, context, &mut sink)?;
             (sink.samples, None, found)
         };
-        let note = FileNote { left_out: found.left_out, context: context.hash(&file.path) };
-        let indexed = Self { file, samples, copy, schema: found.schema, note };
+        let note = FileNote {
+            left_out: found.left_out,
+            context: context.hash(&file.path),
+            conversion: conversion_hash(context.conversions, &file.path),
+            ..FileNote::default()
+        };
+        let indexed = Self { file, samples, copy, schema: found.schema.map(Box::new), note };
         if let Some(key) =
             indexed.samples.iter().map(|sample| indexed.key(sample)).find(|key| !key::is_contained(key))
         {
@@ -86,7 +91,7 @@ impl IndexedFile {
             file,
             samples: Vec::with_capacity(1),
             copy,
-            schema: files.schema.clone(),
+            schema: None,
             note: FileNote::default(),
         };
         let staged = files.staged.iter().map(|staged| empty(staged.file.clone(), Some(staged.copy)));
@@ -112,6 +117,7 @@ impl IndexedFile {
             all.entry(path.clone()).and_modify(|indexed| indexed.note = *note);
         }
         for indexed in all.values_mut() {
+            indexed.schema = files.schemas.get(indexed.note.schema).cloned().flatten().map(Box::new);
             indexed.samples.sort_unstable_by_key(|sample| sample.offset);
         }
         Ok(all)

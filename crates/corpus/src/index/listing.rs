@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::records::{self, Listed};
 use crate::{
     CorpusError, Format, IndexStage, Selection,
-    file_kind::{FileKind, Record, extension, file_name, marks, may_hold_many_samples},
+    file_kind::{FileKind, Record, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
     manifest::{Files, Findings},
@@ -24,6 +24,8 @@ use crate::{
 pub struct Listing {
     /// Sorted by path.
     pub files: Vec<File>,
+    /// The files that may describe them. Some may be excluded.
+    pub records: Vec<File>,
     pub listed: Listed,
     /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
     pub unmatched: BTreeSet<String>,
@@ -59,7 +61,18 @@ impl<'a> Sieve<'a> {
     }
 
     fn is_data(&self, file: &File) -> bool {
-        !self.is_excluded(&file.path) && !self.is_marked(&file.path, self.skips_metadata)
+        let path = &file.path[..];
+        !self.is_excluded(path)
+            && !self.is_marked(path, self.skips_metadata)
+            && !is_folder_marker(path)
+            && !self.is_token_index(path)
+    }
+
+    fn is_token_index(&self, path: &[u8]) -> bool {
+        self.selection.format == Format::Tokens
+            // The second is where datatrove notes the ends of documents.
+ && (matches!(Record::of(path), Some((Record::TokenIndex, _))) || path.ends_with(b".ds.index"))
+            && !self.train_on.matches(path)
     }
 
     /// Whether a file that is marked as no data looks like the data, and no reader of its format would pass over it.
@@ -82,27 +95,19 @@ impl<'a> Sieve<'a> {
             && !marks(path, true).any(is_known)
     }
 
-    fn is_record(&self, file: &File) -> bool {
-        self.skips_metadata && Record::of(&file.path).is_some()
-    }
-
     /// Zero for a file that has no bearing on the samples, or on whether the corpus is refused.
     fn fingerprint(&self, file: &File) -> u128 {
-        if self.is_data(file) || self.is_record(file) || self.is_in_doubt(file) {
-            file.fingerprint()
-        } else {
-            0
-        }
+        if self.is_data(file) || is_record(file) || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
     }
 
     /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
     fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
         let applies = self.ending == b"parquet";
         match applies.then(|| source.table_above()).transpose()?.flatten() {
-            Some((log, table)) if !self.selection.exclude.contains(log.name()) => {
+            Some((log, table)) if log.name().is_none_or(|name| !self.selection.exclude.contains(name)) => {
                 Err(records::is_a_table(log, table))
             }
-            above => Ok(above.map(|(log, _)| log.name())),
+            above => Ok(above.and_then(|(log, _)| log.name())),
         }
     }
 
@@ -213,6 +218,7 @@ impl Listing {
         let log_above = sieve.refuse_table_above(source)?;
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
+        let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {
@@ -221,10 +227,10 @@ impl Listing {
         }
         refuse_lone_sample(source, &files, selection.format)?;
         let (mut listed, mut notices) = (Listed::default(), Vec::new());
-        let passed_over = others.iter().filter(|file| !sieve.is_excluded(&file.path));
+        let passed_over =
+            others.iter().filter(|file| !sieve.is_excluded(&file.path) && !is_folder_marker(&file.path));
         if let Some(example) = example.filter(|_| sieve.skips_metadata) {
-            let found = Vec::from_iter(others.iter().chain(&files).filter(|it| sieve.is_record(it)).cloned());
-            let records = records::Records { source, found, exclude: &sieve.exclude, meter };
+            let records = records::Records { source, found: &found, exclude: &sieve.exclude, meter };
             records.refuse_tables(&files)?;
             refuse_mixture(source, &files, &example, selection.format)?;
             if let Some(name) = names(others.iter().filter(|file| sieve.is_in_doubt(file))) {
@@ -256,8 +262,20 @@ impl Listing {
         let unmatched =
             sieve.exclude.unmatched().filter(|&glob| Some(glob) != log_above).map(String::from).collect();
         let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
-        Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
+        Ok(Self {
+            files,
+            records: found,
+            listed,
+            unmatched,
+            skips_metadata: sieve.skips_metadata,
+            fingerprint,
+            findings,
+        })
     }
+}
+
+fn is_record(file: &File) -> bool {
+    Record::of(&file.path).is_some()
 }
 
 /// Names the first file and counts the others. None if there is no file.

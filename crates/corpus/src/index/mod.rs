@@ -10,8 +10,10 @@ mod listing;
 mod options;
 mod ranking;
 mod records;
+mod schemas;
 mod synthetic;
 mod validation;
+mod vetting;
 
 use std::{
     fs,
@@ -45,6 +47,7 @@ pub fn index(
 ) -> Result<Manifest, CorpusError> {
     let manifest = open_or_make(location, manifest_path, options, progress)?;
     if let Origin::Files(files) = manifest.origin() {
+        options.raise(files.findings.doubt.as_ref())?;
         for notice in &files.findings.notices {
             tracing::warn!("{}", printable(notice.as_bytes()));
         }
@@ -63,7 +66,7 @@ pub fn remake(
 ) -> Result<Option<Manifest>, CorpusError> {
     let (storage, meter) = (source::connect(location)?, ProgressMeter::new(progress));
     let options =
-        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), staging: None };
+        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
     location.refuse_path_inside("manifest", manifest_path)?;
     refuse_planted(manifest_path).map_err(&failed)?;

@@ -2,7 +2,10 @@
 
 use std::path::PathBuf;
 
-use crate::{CorpusError, Format, Location, Selection};
+use crate::{
+    CorpusError, Format, Location, Selection,
+    doubt::{Doubt, Waiver},
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct IndexOptions {
@@ -11,12 +14,20 @@ pub struct IndexOptions {
     /// A job has begun with this selection, so a glob that matches nothing now is no typo, and a manifest of an
     /// earlier version stands.
     pub has_begun: bool,
+    pub waiver: Waiver,
     pub selection: Selection,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
     pub staging: Option<PathBuf>,
 }
 
 impl IndexOptions {
+    /// Fails unless these options waive the doubt.
+    pub(super) fn raise(&self, doubt: Option<&Doubt>) -> Result<(), CorpusError> {
+        doubt
+            .filter(|doubt| !self.has_begun && !self.waiver.covers(doubt))
+            .map_or(Ok(()), |doubt| Err(doubt.to_error()))
+    }
+
     /// Refuses settings that contradict each other or the location.
     pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;

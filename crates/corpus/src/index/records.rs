@@ -18,7 +18,7 @@ pub type Listed = FxHashMap<Vec<u8>, ListedFile>;
 
 pub struct Records<'a> {
     pub source: &'a dyn Source,
-    pub found: Vec<File>,
+    pub found: &'a [File],
     pub exclude: &'a Filter,
     pub meter: &'a ProgressMeter<'a>,
 }
@@ -97,7 +97,7 @@ impl Records<'_> {
     /// and only one of the two may count.
     pub fn keep_listed_mds(&self, files: &mut Vec<File>) -> Result<Listed, CorpusError> {
         let (mut listed, mut repeats) = (Listed::default(), FxHashSet::default());
-        let indexes = self.of_kind(Record::MdsIndex, files);
+        let indexes = self.of_kind(Record::Index, files);
         let folders: FxHashSet<_> = indexes.iter().map(|&(_, folder)| folder).collect();
         // Streaming reads only the index of the folder that it is given.
         let is_inner = |folder: &[u8]| (0..folder.len()).any(|end| folders.contains(&folder[..end]));
@@ -194,7 +194,7 @@ fn has(files: &[File], path: &[u8]) -> bool {
     files.binary_search_by(|file| file.path[..].cmp(path)).is_ok()
 }
 
-fn under<'a>(files: &'a [File], folder: &[u8]) -> &'a [File] {
+pub fn under<'a>(files: &'a [File], folder: &[u8]) -> &'a [File] {
     let rest = &files[files.partition_point(|file| &file.path[..] < folder)..];
     &rest[..rest.partition_point(|file| file.path.starts_with(folder))]
 }

@@ -8,7 +8,12 @@ use reshuffle_plan::{Classes, SizeProfile};
 use serde::Deserialize;
 
 use super::format::{FIRST_VERSION, FileNote, Files, Findings, Origin, StagedFile, Summary};
-use crate::{Format, Selection, Synthetic, TokenWindow, formats::Encoding, seal::unseal, source::File};
+use crate::{
+    Format, Selection, Synthetic, TokenWindow,
+    formats::{Conversions, Encoding},
+    seal::unseal,
+    source::File,
+};
 
 #[derive(Deserialize)]
 struct StoredSummary {
@@ -38,7 +43,7 @@ struct StoredFiles {
     without_samples: Vec<File>,
     staged: Vec<StagedFile>,
     compressor: String,
-    schema: Option<String>,
+    _schema: Option<String>,
     classes: Classes,
 }
 
@@ -81,13 +86,16 @@ fn files(stored: StoredFiles, additions: Additions, encoding: Encoding) -> Files
         window: stored.window.map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
         train_on: additions.train_on,
     };
-    let note = |StoredNote { path, left_out, context }| (path, FileNote { left_out, context });
+    let note = |StoredNote { path, left_out, context }| {
+        (path, FileNote { left_out, context, ..FileNote::default() })
+    };
     let findings = Findings {
         ending: additions.ending,
         by_stored_size: additions.by_stored_size,
         is_relabelled: additions.is_relabelled,
         notices: additions.notices,
         notes: additions.notes.into_iter().map(note).collect(),
+        doubt: None,
     };
     Files {
         selection,
@@ -96,7 +104,8 @@ fn files(stored: StoredFiles, additions: Additions, encoding: Encoding) -> Files
         without_samples: stored.without_samples,
         staged: stored.staged,
         compressor: stored.compressor,
-        schema: stored.schema,
+        schemas: Vec::new(),
+        conversions: Conversions::new(),
         classes: stored.classes,
         encoding,
         findings,

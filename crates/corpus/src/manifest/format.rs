@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::earlier;
 use crate::{
     Selection, Synthetic,
-    formats::{Context, Encoding, Partitioning},
+    doubt::Doubt,
+    formats::{Context, Conversions, Encoding, Partitioning, RowSchema},
     key::{self, SampleName},
     seal::{seal, unseal},
     source::{File, Stamp},
@@ -62,8 +63,9 @@ pub struct Files {
     pub staged: Vec<StagedFile>,
     /// What compressed the staged samples.
     pub compressor: String,
-    /// The columns of all rows, if their format has a schema.
-    pub schema: Option<String>,
+    /// Each schema that a file has. `None` is that of a file with no rows.
+    pub schemas: Vec<Option<RowSchema>>,
+    pub conversions: Conversions,
     pub classes: Classes,
     pub encoding: Encoding,
     pub findings: Findings,
@@ -82,6 +84,8 @@ pub struct Findings {
     pub notices: Vec<String>,
     /// By path, for the files of which there is anything to note.
     pub notes: Vec<(Vec<u8>, FileNote)>,
+    /// One that was waived.
+    pub doubt: Option<Doubt>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -90,6 +94,10 @@ pub struct FileNote {
     pub left_out: u64,
     /// A hash of what other files said of this one. If that changes, it must be read again.
     pub context: u64,
+    /// Likewise, of the conversion that its rows were given.
+    pub conversion: u64,
+    /// Its place in [`Files::schemas`].
+    pub schema: usize,
 }
 
 impl Summary {
@@ -129,6 +137,7 @@ impl Files {
             partitioning,
             listed: None,
             encoding: self.encoding,
+            conversions: &self.conversions,
             is_indexed: true,
         }
     }

@@ -13,7 +13,7 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::interface::{File, Source, Stamp};
+use super::interface::{Companion, File, Source, Stamp};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
@@ -158,6 +158,22 @@ impl Source for Folder {
             let mut records = logs.filter_map(|path| Some(Record::of(path.as_os_str().as_bytes())?.0));
             Some((records.find(|record| record.is_log())?, shown(folder)))
         }))
+    }
+
+    fn is_a_whole_folder(&self) -> bool {
+        self.only.is_none()
+    }
+
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
+        let full_path = self.full_path(path);
+        let file = match fs::metadata(&full_path).map_err(|cause| CorpusError::reading(&full_path, cause)) {
+            Ok(metadata) => File { path: path.into(), stamp: stamp(&metadata) },
+            Err(error) if error.is_transient() => return Err(error),
+            Err(_) => return Ok(None),
+        };
+        let source =
+            Self { location: self.location.clone(), root: self.root.clone(), only: Some(path.into()) };
+        Ok(Some((Box::new(source), file)))
     }
 
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.

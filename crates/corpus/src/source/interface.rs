@@ -48,6 +48,12 @@ pub trait Source: Send + Sync {
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
 
+    /// False if the corpus names its files, so that a listing gives none beside them.
+    fn is_a_whole_folder(&self) -> bool;
+
+    /// A file beside those that the corpus names, and a source that reads it. `None` if this user sees none.
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError>;
+
     /// Fills all of `into`, or says how the file has changed. Returns whether the bytes are known to be of the
     /// version that was listed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError>;
@@ -77,6 +83,8 @@ pub trait RemoteSource {
     /// Starts to read these parts side by side, and calls `done` on any thread. A part that could not be found fails in its turn.
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
 }
+
+pub type Companion = (Box<dyn Source>, File);
 
 pub type Part = (File, Range<u64>);
 

@@ -21,7 +21,7 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
-use super::truncation::Truncation;
+use super::raw_pages::RawPages;
 use crate::{ObjectUrl, object_url::Store};
 
 /// A shorter value, such as `true`, may be part of any sentence.
@@ -51,13 +51,13 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
-    pub truncation: Truncation,
+    pub raw_pages: RawPages,
 }
 
 impl Client {
-    fn of_cloud(store: impl ObjectStore + PaginatedListStore, truncation: Truncation) -> Self {
+    fn of_cloud(store: impl ObjectStore + PaginatedListStore, raw_pages: RawPages) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store), truncation }
+        Self { objects: store.clone(), pages: Some(store), raw_pages }
     }
 }
 
@@ -72,7 +72,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         base: 3.0,
     };
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
-    let truncation = Truncation::default();
+    let raw_pages = RawPages::default();
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -82,10 +82,10 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             builder
-                .with_http_connector(truncation.clone())
+                .with_http_connector(raw_pages.clone())
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation))
+                .map(|store| Client::of_cloud(store, raw_pages))
         }
         Store::Google => {
             let (settings, options) = settings("GOOGLE_", |key| *key == GoogleConfigKey::BaseUrl, options)?;
@@ -93,23 +93,23 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             builder
-                .with_http_connector(truncation.clone())
+                .with_http_connector(raw_pages.clone())
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation))
+                .map(|store| Client::of_cloud(store, raw_pages))
         }
         Store::Azure => {
             let (settings, options) = settings("AZURE_", |key| *key == AzureConfigKey::Endpoint, options)?;
             let builder = MicrosoftAzureBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            builder.with_container_name(&url.bucket).build().map(|store| Client::of_cloud(store, truncation))
+            builder.with_container_name(&url.bucket).build().map(|store| Client::of_cloud(store, raw_pages))
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
             let builder =
                 HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
-            builder.build().map(|store| Client { objects: Arc::new(store), pages: None, truncation })
+            builder.build().map(|store| Client { objects: Arc::new(store), pages: None, raw_pages })
         }
     };
     client.map_err(|error| without_values(&error))

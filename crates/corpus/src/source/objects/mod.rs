@@ -3,8 +3,9 @@
 mod client;
 mod failure;
 
+mod markers;
+mod raw_pages;
 mod requests;
 mod source;
-mod truncation;
 
 pub use source::Objects;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
+    GetOptions, GetResult, ObjectMeta,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -12,6 +12,7 @@ use object_store::{
 use super::{
     client::{self, Client, block_on},
     failure::{Failure, settings_remedy},
+    markers::{self, Listed, ParentFinder},
     requests::RequestLimiter,
 };
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{File, Part, Reads, RemoteSource, Source, Stamp},
+    source::interface::{Companion, File, Part, Reads, RemoteSource, Source, Stamp},
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -77,22 +78,25 @@ impl Objects {
     }
 
     /// `None` for what is not a file of the corpus.
-    async fn describe(&self, listed: ObjectMeta, filter: &Filter) -> Result<Option<File>, CorpusError> {
+    async fn describe(&self, listed: Listed, filter: &Filter) -> Result<Option<File>, CorpusError> {
+        let Listed { meta: listed, has_children } = listed;
         let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
-        if path.is_empty() || filter.hides(path) {
+        if path.is_empty() || filter.hides(path) || (has_children && listed.size == 0) {
             return Ok(None);
         }
-        if listed.size > 0 && listed.e_tag.is_some() && !self.store.is_web() {
+        if listed.size > 0 && listed.e_tag.is_some() && !has_children && !self.store.is_web() {
             return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
         }
-        // Some stores list no ETags, and WebDAV may list others than it serves. And the marker "folder/" that consoles create is listed as an empty
-        // object "folder"; only asking for it tells it from a real one.
+        // Some stores list no ETags, and WebDAV may list others than it serves. And what is listed as `cat` may be
+        // a folder's marker, which a request for that name shows.
         Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
     }
 
     async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
-        match self.client.objects.head(&self.object(path)?).await.map_err(Failure::from) {
-            Ok(meta) => Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
+        let options = GetOptions { head: true, ..Default::default() };
+        match self.client.objects.get_opts(&self.object(path)?, options).await.map_err(Failure::from) {
+            Ok(reply) if markers::are_of_a_folder(&reply.attributes) => Ok(None),
+            Ok(reply) => Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta) })),
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
         }
@@ -100,7 +104,7 @@ impl Objects {
 
     async fn report(
         &self,
-        listed: Vec<ObjectMeta>,
+        listed: Vec<Listed>,
         filter: &Filter,
         found: Found<'_>,
     ) -> Result<(), CorpusError> {
@@ -120,13 +124,16 @@ impl Objects {
     ) -> Result<(), CorpusError> {
         let (prefix, mut options) =
             (Some(&self.root[..]).filter(|root| !root.is_empty()), PaginatedListOptions::default());
+        let mut parents = ParentFinder::default();
         loop {
             let page = again_if_cut_short(|| pages.list_paginated(prefix, options.clone())).await;
             let page =
                 page.map_err(|error| Failure::from(error).about(self.location.to_string(), self.store))?;
-            self.report(page.result.objects, filter, found).await?;
             options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none() && self.client.truncation.is_last_page_cut() {
+            let (mut objects, raw) = (page.result.objects, self.client.raw_pages.take_last());
+            raw.drop_folders(&mut objects);
+            self.report(parents.add(objects, options.page_token.is_none()), filter, found).await?;
+            if options.page_token.is_none() && raw.is_truncated {
                 return Err(CorpusError::unusable(
                     self.location.to_string(),
                     "cannot be listed to its end, since the store lacks ListObjectsV2",
@@ -153,7 +160,7 @@ impl Objects {
             let listing = again_if_cut_short(|| self.client.objects.list_with_delimiter(Some(&folder)))
                 .await
                 .map_err(failed)?;
-            self.report(listing.objects, filter, found).await?;
+            self.report(ParentFinder::default().add(listing.objects, true), filter, found).await?;
             folders.extend(listing.common_prefixes);
         }
         Ok(())
@@ -363,6 +370,19 @@ impl Source for Objects {
             }
         }
         Ok(None)
+    }
+
+    fn is_a_whole_folder(&self) -> bool {
+        self.only.is_none()
+    }
+
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
+        let source = Self { only: Some([String::from_utf8_lossy(path).into_owned()].into()), ..self.clone() };
+        match block_on(source.head(path)) {
+            Ok(Some(file)) => Ok(Some((Box::new(source), file))),
+            Err(error) if error.is_transient() => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// The read checks the version, if there is one.

@@ -1,0 +1,77 @@
+//! A reason to refuse a new job on a corpus whose files can all be read.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CorpusError,
+    error::{CORRECT_TOKEN_BYTES, PUT_SHARD_BACK},
+    key::printable,
+};
+
+/// Something that a corpus says of itself, and that its files or the flags contradict.
+///
+/// A job that has begun goes on in spite of it. Its manifest keeps the doubt, so that a new job which finds that
+/// manifest in the cache is still refused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The file's full path or URL.
+    pub name: String,
+    pub problem: String,
+    pub kind: DoubtKind,
+}
+
+/// Manifests store this, so add variants only at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DoubtKind {
+    MissingShard,
+    HeldOut,
+    NotData,
+    Doubled,
+    TokenWidth,
+    Damaged,
+    UnreadFormat,
+}
+
+/// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Waiver {
+    #[default]
+    Nothing,
+    /// `--allow-missing-shards`
+    MissingShards,
+    /// For a node that joins a job, whose digest will judge its manifest.
+    Everything,
+}
+
+impl Waiver {
+    pub(crate) fn covers(self, doubt: &Doubt) -> bool {
+        self == Self::Everything || (self, doubt.kind) == (Self::MissingShards, DoubtKind::MissingShard)
+    }
+}
+
+impl Doubt {
+    pub fn new(kind: DoubtKind, name: String, problem: impl Into<String>) -> Self {
+        Self { name, problem: problem.into(), kind }
+    }
+
+    pub fn to_error(&self) -> CorpusError {
+        let remedy = match self.kind {
+            DoubtKind::MissingShard => PUT_SHARD_BACK,
+            DoubtKind::HeldOut => {
+                "name it in --validation GLOB or --exclude GLOB, or in --train-on GLOB if it is to be trained on"
+            }
+            DoubtKind::NotData => {
+                "leave it out with --exclude GLOB, or name it in --train-on GLOB if all of it is to be trained on"
+            }
+            DoubtKind::Doubled => {
+                "leave one out with --exclude GLOB, or name it in --train-on GLOB if both are to be trained on"
+            }
+            DoubtKind::TokenWidth => CORRECT_TOKEN_BYTES,
+            DoubtKind::Damaged => "replace it with a whole copy, or give --exclude its name",
+            DoubtKind::UnreadFormat => {
+                "write its samples as Parquet or tar shards, or give --format files to make each file one sample"
+            }
+        };
+        CorpusError::unusable(printable(self.name.as_bytes()), printable(self.problem.as_bytes()), remedy)
+    }
+}

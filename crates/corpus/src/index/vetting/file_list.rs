@@ -1,0 +1,213 @@
+//! Reads the lists of files that Energon, wids, timm, open_clip, LitData, Dask and Spark keep beside their shards.
+
+use std::collections::BTreeMap;
+
+use percent_encoding::percent_decode_str;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, de::IgnoredAny};
+
+use crate::{formats::parquet_summary, index::held_out};
+
+/// The most names that the braces of one list may stand for.
+const MAX_NAMES: usize = 10_000_000;
+
+/// What a list says of a file.
+#[derive(Clone, PartialEq)]
+pub enum Role {
+    Training,
+    /// It is of the split with this name.
+    HeldOut(String),
+    /// The list's own reader would not give all of it. The text says why, and the list's name follows it.
+    LeftOut(String),
+}
+
+impl Role {
+    pub fn in_split(name: &str) -> Self {
+        if held_out::is_held_out(name.as_bytes()) { Self::HeldOut(name.into()) } else { Self::Training }
+    }
+}
+
+type Roles = dyn Fn(&str) -> Option<Role> + Send;
+
+/// Paths are relative to the folder that the list speaks for.
+pub struct FileList {
+    /// `None` for a file that it does not list.
+    pub role: Box<Roles>,
+    /// The training files that it names in full.
+    pub required: Vec<String>,
+}
+
+/// A file's name, and its contents.
+pub type Document = (String, Vec<u8>);
+
+impl FileList {
+    /// If a name repeats, its last role counts.
+    fn of_names(names: impl IntoIterator<Item = (String, Role)>) -> Self {
+        let names = names.into_iter().map(|(name, role)| (name.trim_start_matches("./").to_owned(), role));
+        let roles: FxHashMap<_, _> = names.collect();
+        let training = roles.iter().filter(|(_, role)| **role == Role::Training);
+        let required = training.map(|(name, _)| name.clone()).collect();
+        Self { role: Box::new(move |path| roles.get(path).cloned()), required }
+    }
+
+    fn of_training(names: impl IntoIterator<Item = String>) -> Self {
+        Self::of_names(names.into_iter().map(|name| (name, Role::Training)))
+    }
+
+    /// `.nv-meta/split.yaml`, or the same as JSON. It can exclude shards, and single samples as `shard/key`.
+    pub fn of_energon(text: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Splits {
+            split_parts: BTreeMap<String, Option<Vec<String>>>,
+            exclude: Option<Vec<String>>,
+        }
+        let Splits { split_parts, exclude } = serde_saphyr::from_slice(text).ok()?;
+        let (has_training, mut room, mut names) = (split_parts.contains_key("train"), MAX_NAMES, Vec::new());
+        for (split, patterns) in split_parts {
+            let role =
+                if has_training && split != "train" { Role::HeldOut(split) } else { Role::in_split(&split) };
+            names.extend(
+                expand(patterns.unwrap_or_default(), &mut room)?.into_iter().map(|it| (it, role.clone())),
+            );
+        }
+        names.sort_by_key(|(_, role)| *role == Role::Training);
+        for name in expand(exclude.unwrap_or_default(), &mut room)? {
+            names.push(match name.split_once(".tar/") {
+                Some((stem, key)) => (
+                    format!("{stem}.tar"),
+                    Role::LeftOut(format!("has the sample {key:?}, which is excluded by")),
+                ),
+                None => (name, Role::LeftOut("is excluded by".into())),
+            });
+        }
+        Some(Self::of_names(names))
+    }
+
+    /// The JSON indexes of wids, timm, LitData and open_clip, which are told apart by their shape.
+    pub fn of_shard_index(json: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Index {
+            Shards {
+                #[serde(alias = "chunks")]
+                shardlist: Vec<Shard>,
+            },
+            Splits {
+                splits: BTreeMap<String, Split>,
+            },
+            Sizes(BTreeMap<String, IgnoredAny>),
+        }
+        #[derive(Deserialize)]
+        struct Shard {
+            #[serde(alias = "filename")]
+            url: String,
+        }
+        #[derive(Deserialize)]
+        struct Split {
+            filenames: Vec<String>,
+        }
+        // A full path or URL says where the shard was when it was indexed.
+        let beside = |Shard { url }| match url.rsplit_once('/') {
+            Some((_, name)) if url.starts_with('/') || url.contains("://") => name.into(),
+            _ => url,
+        };
+        Some(match serde_json::from_slice(json).ok()? {
+            Index::Shards { shardlist } => Self::of_training(shardlist.into_iter().map(beside)),
+            Index::Sizes(sizes) => Self::of_training(sizes.into_keys().filter(|name| name.ends_with(".tar"))),
+            Index::Splits { splits } => Self::of_names(splits.into_iter().flat_map(|(name, split)| {
+                split.filenames.into_iter().map(move |file| (file, Role::in_split(&name)))
+            })),
+        })
+    }
+
+    /// `_metadata`: a Parquet footer with the row groups of all files.
+    pub fn of_parquet_summary(bytes: &[u8]) -> Option<Self> {
+        parquet_summary(bytes).map(Self::of_training)
+    }
+
+    /// `_spark_metadata`: the files that a streaming query has committed, one JSON object a line.
+    pub fn of_spark_log(batches: &[Document]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Entry {
+            path: String,
+        }
+        let lines =
+            batches.iter().flat_map(|(_, text)| text.trim_ascii().split(|&byte| byte == b'\n').skip(1));
+        let paths = lines.map(|line| {
+            // The path is a full URL. Its partitions and its name are what lies inside the table.
+            let url = serde_json::from_slice::<Entry>(line).ok()?.path;
+            let path = percent_decode_str(&url).decode_utf8_lossy();
+            let parts = Vec::from_iter(path.split('/'));
+            let partitions = parts.iter().rev().skip(1).take_while(|folder| folder.contains('=')).count();
+            Some(parts[parts.len() - 1 - partitions..].join("/"))
+        });
+        paths.collect::<Option<Vec<_>>>().map(Self::of_training)
+    }
+
+    /// Databricks writes `_started_ID` before the files `part-0-tid-ID-...`, and `_committed_ID` after them.
+    pub fn of_commit_marks(marks: &[Document]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Commit {
+            removed: Vec<String>,
+        }
+        let id = |mark: &str, kind| mark.strip_prefix(kind).map(String::from);
+        let mut unfinished: FxHashSet<_> =
+            marks.iter().filter_map(|(name, _)| id(name, "_started_")).collect();
+        let mut removed = FxHashSet::default();
+        for (id, json) in marks.iter().filter_map(|(name, json)| Some((id(name, "_committed_")?, json))) {
+            unfinished.remove(&id);
+            removed.extend(serde_json::from_slice::<Commit>(json).ok()?.removed);
+        }
+        let role = move |path: &str| {
+            let id = path.split_once("-tid-").and_then(|(_, rest)| rest.split('-').next());
+            Some(match id {
+                _ if removed.contains(path) => {
+                    Role::LeftOut("was replaced, by the commit marks such as".into())
+                }
+                Some(id) if unfinished.contains(id) => {
+                    Role::LeftOut("was never committed, by the marks such as".into())
+                }
+                _ => Role::Training,
+            })
+        };
+        Some(Self { role: Box::new(role), required: Vec::new() })
+    }
+}
+
+/// Writes out `{000..127}` and `{a,b}`, as a shell does. `None` if that makes more names than there is `room` for.
+fn expand(mut patterns: Vec<String>, room: &mut usize) -> Option<Vec<String>> {
+    let mut names = Vec::new();
+    while let Some(pattern) = patterns.pop() {
+        let braces =
+            pattern.split_once('}').and_then(|(start, after)| Some((start.rsplit_once('{')?, after)));
+        let Some(((before, inside), after)) = braces else {
+            names.push(pattern);
+            continue;
+        };
+        let range = inside
+            .split_once("..")
+            .and_then(|(first, last)| Some((first.parse::<u64>().ok()?..=last.parse().ok()?, first.len())));
+        let choices: Box<dyn Iterator<Item = String>> = match range {
+            Some((numbers, digits)) => Box::new(numbers.map(move |number| format!("{number:0digits$}"))),
+            None => Box::new(inside.split(',').map(String::from)),
+        };
+        for choice in choices {
+            *room = room.checked_sub(1)?;
+            patterns.push(format!("{before}{choice}{after}"));
+        }
+    }
+    Some(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn braces_are_written_out_within_a_limit() {
+        let mut names = expand(vec!["{a,b}/{09..10}.tar".into(), "c.tar".into()], &mut 99).unwrap();
+        names.sort();
+        assert_eq!(names, ["a/09.tar", "a/10.tar", "b/09.tar", "b/10.tar", "c.tar"]);
+        assert_eq!(expand(vec!["{0..99999999999}".into()], &mut 99), None);
+    }
+}

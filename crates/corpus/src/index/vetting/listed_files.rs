@@ -1,0 +1,157 @@
+//! Compares a corpus's shards with its own lists of files and splits.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+
+use super::{
+    Vetting, dataset_card,
+    file_list::{Document, FileList, Role},
+    if_readable,
+};
+use crate::{
+    CorpusError,
+    doubt::{Doubt, DoubtKind},
+    file_kind::{FileKind, Record, file_name},
+    index::{listing::names, records::under},
+    parallel::on_threads,
+    source::File,
+};
+
+/// One list, applied to the shards under its folder.
+pub struct Applied<'a> {
+    /// The first of the files that hold the list.
+    record: &'a File,
+    folder: &'a [u8],
+    is_damaged: bool,
+    shards: Vec<(&'a File, Option<Role>)>,
+    required: Vec<String>,
+}
+
+/// Reads the lists that have a say, sorted by path.
+pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    for file in corpus.records {
+        let Some((record, folder)) = Record::of(&file.path) else { continue };
+        let alone = match record {
+            Record::SparkLog | Record::CommitMark => None,
+            Record::EnergonSplits
+            | Record::DatasetCard
+            | Record::Index
+            | Record::ShardIndex
+            | Record::ParquetSummary => Some(&file.path),
+            _ => continue,
+        };
+        lists.entry((folder, record, alone)).or_default().push(file);
+    }
+    let applied = on_threads(
+        corpus.source.useful_concurrency(),
+        Vec::from_iter(lists),
+        |((folder, record, _), files)| apply(corpus, record, folder, files),
+    )?;
+    let mut applied = Vec::from_iter(applied.into_iter().flatten());
+    applied.sort_by_key(|list| &list.record.path);
+    Ok(applied)
+}
+
+fn apply<'a>(
+    corpus: &'a Vetting,
+    kind: Record,
+    folder: &'a [u8],
+    files: Vec<&'a File>,
+) -> Result<Option<Applied<'a>>, CorpusError> {
+    // MDS's own `index.json` has already decided which of its shards count.
+    let is_shard = |file: &&File| !matches!(corpus.kind(&file.path), FileKind::Whole | FileKind::Mds);
+    let (record, shards) = (files[0], Vec::from_iter(under(corpus.files, folder).iter().filter(is_shard)));
+    if shards.is_empty() {
+        return Ok(None);
+    }
+    let Some(FileList { role, required }) = fetch(corpus, kind, files)?.and_then(|it| parse(kind, &it))
+    else {
+        // Unrelated files have the other lists' names too.
+        let is_damaged = kind == Record::EnergonSplits;
+        return Ok(Some(Applied { record, folder, is_damaged, shards: Vec::new(), required: Vec::new() }));
+    };
+    let with_role = |file: &'a File| (file, role(&String::from_utf8_lossy(&file.path[folder.len()..])));
+    let shards = Vec::from_iter(shards.into_iter().map(with_role));
+    // With none of its training files, it is the list of an earlier layout, or the user has chosen another part.
+    let has_a_say = shards.iter().any(|(_, role)| *role == Some(Role::Training));
+    Ok(has_a_say.then_some(Applied { record, folder, is_damaged: false, shards, required }))
+}
+
+fn fetch(
+    corpus: &Vetting,
+    kind: Record,
+    mut files: Vec<&File>,
+) -> Result<Option<Vec<Document>>, CorpusError> {
+    let name = |file: &File| String::from_utf8_lossy(file_name(&file.path)).into_owned();
+    if kind == Record::SparkLog {
+        // A compacted batch repeats all before it.
+        files.sort_by_cached_key(|file| name(file).trim_end_matches(".compact").parse::<u64>().ok());
+        files.drain(..files.iter().rposition(|file| file.path.ends_with(b".compact")).unwrap_or(0));
+    }
+    let read = |file: &File| {
+        Ok(if_readable(corpus.input(file).read(0..file.stamp.bytes))?.map(|it| (name(file), it)))
+    };
+    files.into_iter().map(read).collect()
+}
+
+fn parse(kind: Record, documents: &[Document]) -> Option<FileList> {
+    let (_, first) = documents.first()?;
+    match kind {
+        Record::EnergonSplits => FileList::of_energon(first),
+        Record::DatasetCard => dataset_card::read(first),
+        Record::ParquetSummary => FileList::of_parquet_summary(first),
+        Record::SparkLog => FileList::of_spark_log(documents),
+        Record::CommitMark => FileList::of_commit_marks(documents),
+        _ => FileList::of_shard_index(first),
+    }
+}
+
+/// Finds shards that would be trained on, though a list holds them out, or no list has them.
+pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
+    let all = lists.iter().flat_map(|list| &list.shards);
+    let listed: FxHashSet<_> = all.filter(|(_, role)| role.is_some()).map(|(file, _)| &file.path).collect();
+    lists.iter().find_map(|list| {
+        let record = corpus.source.name(&list.record.path);
+        if list.is_damaged {
+            return Some(Doubt::new(
+                DoubtKind::Damaged,
+                record,
+                "cannot be read as Energon's list of splits",
+            ));
+        }
+        let unwanted = list.shards.iter().filter(|(file, role)| {
+            role.as_ref().map_or(!listed.contains(&file.path), |role| *role != Role::Training)
+                && !(corpus.is_decided)(&file.path)
+        });
+        let (_, role) = unwanted.clone().next()?;
+        let shards = names(unwanted.filter(|(_, other)| other == role).map(|&(file, _)| file))?;
+        let (kind, problem) = match role {
+            Some(Role::HeldOut(split)) => {
+                (DoubtKind::HeldOut, format!("is held out, as {split:?}, by {record}"))
+            }
+            Some(Role::LeftOut(reason)) => (DoubtKind::NotData, format!("{reason} {record}")),
+            _ => (DoubtKind::NotData, format!("is not among the files that {record} lists")),
+        };
+        Some(Doubt::new(kind, corpus.source.name(shards.as_bytes()), problem))
+    })
+}
+
+pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
+    let is_missing = |path: &Vec<u8>| {
+        corpus.file(path).is_none()
+            && under(corpus.files, &[path, &b"/"[..]].concat()).is_empty()
+            && !corpus.exclude.matches(path)
+    };
+    lists.iter().find_map(|list| {
+        let path = list
+            .required
+            .iter()
+            .map(|name| [list.folder, name.as_bytes()].concat())
+            .filter(is_missing)
+            .min()?;
+        let problem = format!("is missing, though {} lists it", corpus.source.name(&list.record.path));
+        Some(Doubt::new(DoubtKind::MissingShard, corpus.source.name(&path), problem))
+    })
+}

@@ -1,0 +1,80 @@
+//! Holds a corpus to what it says of itself, before its samples are read.
+//!
+//! Nothing here changes which files are samples. Each check passes, or returns a [`Doubt`] that a flag can settle.
+
+mod copies;
+mod dataset_card;
+mod file_list;
+mod listed_files;
+mod numbering;
+mod strays;
+mod token_indexes;
+
+use crate::{
+    CorpusError, Selection,
+    doubt::Doubt,
+    file_kind::FileKind,
+    filter::Filter,
+    formats::{FormatError, Input},
+    progress::ProgressMeter,
+    source::{File, Source},
+};
+
+type Verdict = Result<Option<Doubt>, CorpusError>;
+
+/// A corpus as it was listed.
+pub struct Vetting<'a> {
+    pub source: &'a dyn Source,
+    pub selection: &'a Selection,
+    /// The files of samples, sorted by path.
+    pub files: &'a [File],
+    /// The files that may describe them, by their names. Some may be excluded.
+    pub records: &'a [File],
+    pub exclude: &'a Filter,
+    /// Whether the user has named a file in `--validation` or `--train-on`.
+    pub is_decided: &'a (dyn Fn(&[u8]) -> bool + Sync),
+    pub meter: &'a ProgressMeter<'a>,
+}
+
+impl Vetting<'_> {
+    /// Missing shards come last, since the flag that allows them must hide no other doubt.
+    pub fn first_doubt(&self) -> Verdict {
+        let (lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
+        let checks: [&dyn Fn() -> Verdict; 8] = [
+            &|| Ok(listed_files::find_unwanted(self, &lists)),
+            &|| Ok(token_indexes::find_contradicted(self, &indexes)),
+            &|| Ok(strays::find(self)),
+            &|| Ok(numbering::find_doubled(self)),
+            &|| copies::find(self),
+            &|| Ok(listed_files::find_missing(self, &lists)),
+            &|| Ok(token_indexes::find_missing(self, &indexes)),
+            &|| numbering::find_gap(self),
+        ];
+        checks.iter().find_map(|check| check().transpose()).transpose()
+    }
+
+    fn kind(&self, path: &[u8]) -> FileKind {
+        FileKind::of(path, self.selection.format)
+    }
+
+    /// The files that hold many samples each.
+    fn shards(&self) -> impl Iterator<Item = &File> {
+        self.files.iter().filter(|file| self.kind(&file.path) != FileKind::Whole)
+    }
+
+    fn file(&self, path: &[u8]) -> Option<&File> {
+        self.files.binary_search_by(|file| file.path[..].cmp(path)).ok().map(|index| &self.files[index])
+    }
+
+    fn input<'f>(&'f self, file: &'f File) -> Input<'f> {
+        Input::new(self.source, file, self.meter)
+    }
+}
+
+/// `None` for a file that is damaged or that this user may not read: it says nothing. An outage is still an error.
+fn if_readable<T>(read: Result<T, FormatError>) -> Result<Option<T>, CorpusError> {
+    match read {
+        Err(FormatError::Other(error)) if error.is_transient() => Err(error),
+        read => Ok(read.ok()),
+    }
+}

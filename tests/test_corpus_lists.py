@@ -1,0 +1,246 @@
+"""A corpus is held to what it says of itself: its lists of splits and files, and its shards' numbers."""
+
+import gzip
+import json
+import shutil
+
+import datasets
+import pyarrow as pa
+import pyarrow.dataset
+import pyarrow.parquet as pq
+import pytest
+
+from cluster import Cluster
+from memory_bucket import bucket
+from test_bad_files import tar_of, zstd
+from test_bad_input import assert_refused
+from test_formats import received
+from test_selection import indexed, plan_of, write_files
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+GAP = "--allow-missing-shards"
+SHARDS = {f"shard_{number:03}.tar": tar_of({f"{number}.txt": b"text"}) for number in range(5)}
+SPLITS = b"""split_parts:
+  train:
+  - shard_{000..002}.tar
+  val: [shard_003.tar]
+  test:
+  - shard_004.tar
+"""
+
+
+def write(folder, files):
+    for name, contents in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_bytes(
+            contents if isinstance(contents, bytes) else json.dumps(contents).encode()
+        )
+
+
+def test_energons_held_out_shards_are_refused_until_the_user_says_what_they_are_for(up, folder):
+    write(folder, SHARDS | {f"{name}.idx": bytes(16) for name in SHARDS})
+    no_idx = ("--exclude", "*.idx")
+    assert indexed(folder, *no_idx)[0] == 5
+    write(folder, {".nv-meta/split.yaml": SPLITS})
+    for flags in [no_idx, (*no_idx, "--exclude", ".*")]:
+        assert_refused(plan_of(folder, *flags), "shard_003.tar", '"val"', "split.yaml", "--validation")
+    assert indexed(folder, *no_idx, "--train-on", "*.tar")[0] == 5
+    assert indexed(folder, *no_idx, "--exclude", ".nv-meta")[0] == 5
+    cluster = up(2, *no_idx, "--validation", "shard_003.tar", "--exclude", "shard_004.tar", corpus=folder)
+    assert sorted(received(cluster, decode=bytes)) == [f"shard_00{n}.tar/{n}" for n in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("name", "record", "word"),
+    [
+        (".nv-meta/split.json", {"split_parts": {"train": ["shard_00{0,1,2,3}.tar"]}}, "not among"),
+        (
+            ".nv-meta/split.yaml",
+            {"split_parts": {"train": list(SHARDS)}, "exclude": ["shard_004.tar"]},
+            "is excluded",
+        ),
+        (
+            ".nv-meta/split.yaml",
+            {"split_parts": {"train": list(SHARDS), "val": []}, "exclude": ["shard_004.tar/4"]},
+            'sample "4"',
+        ),
+        (
+            "shardindex.json",
+            {"shardlist": [{"url": f"gs://b/{name}"} for name in list(SHARDS)[:4]]},
+            "not among",
+        ),
+        ("sizes.json", dict.fromkeys(list(SHARDS)[:4], 1), "not among"),
+        (
+            "_info.json",
+            {"splits": {"train": {"filenames": list(SHARDS)[:4]}, "val": {"filenames": ["shard_004.tar"]}}},
+            "held out",
+        ),
+    ],
+)
+def test_tar_shards_in_a_bucket_are_held_to_their_list(monkeypatch, name, record, word):
+    objects, corpus = SHARDS | {name: json.dumps(record).encode(), "a.json": b"{}"}, "s3://bucket"
+    flags = ["--exclude", "*.json"]
+    with bucket(monkeypatch, objects) as requests:
+        assert_refused(["index", corpus, *flags], "shard_004.tar", name, word, "--exclude", "--train-on")
+        assert [key for _, key in requests if key] == [name]
+        flags += ["--exclude", "shard_004.tar"]
+        assert indexed(corpus, *flags)[0] == 4
+        del objects["shard_000.tar"]
+        assert_refused(["index", corpus, *flags], "shard_000.tar", "is missing", name, GAP)
+        assert indexed(corpus, *flags, GAP)[0] == 3
+
+
+def test_a_damaged_list_of_splits_is_not_passed_over(folder):
+    write(folder, SHARDS | {".nv-meta/split.yaml": SPLITS[:5]})
+    assert_refused(["index", folder], "split.yaml", "--exclude")
+
+
+CARDS = {
+    "held out": "  data_files:\n  - {split: train, path: a/*}\n  - split: test\n    path: [b/x.jsonl]",
+    "not among": "  data_files: a/**/*.jsonl",
+    "not the default": "  data_dir: a\n- config_name: sample\n  data_files: [b/*]",
+}
+
+
+@pytest.mark.parametrize("word", CARDS)
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_rows_are_held_to_their_dataset_card(folder, word, newline):
+    write_files(folder, "a/x.jsonl a/y.jsonl b/x.jsonl")
+    card = f"---\nlicense: mit\nconfigs:\n- config_name: default\n{CARDS[word]}\n---\n# Title\n---\n"
+    (folder / "README.md").write_text(card, newline=newline)
+    assert_refused(["index", folder, "--exclude", "*.md"], "b/x.jsonl", word, "README.md")
+    expected = datasets.load_dataset(str(folder), split="train", streaming=True)
+    assert indexed(folder, "--exclude", "b")[0] == len(list(expected))
+    assert indexed(folder, "--train-on", "b")[0] == indexed(folder, "--exclude", "README.md")[0] == 3
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "license: mit",
+        "configs: [not: {yaml",
+        "configs: [{config_name: a, data_files: a/*}, {config_name: b, data_files: b/*}, {data_files: c.jsonl}]",
+        "configs: [{data_files: [{split: en, path: a/*}, {split: dev_Latn, path: b/*}]}]",
+        "configs: [{data_files: [{split: test, path: '*/*'}]}]",
+        "configs: [{config_name: default, data_files: moved/train.jsonl}]",
+    ],
+)
+def test_a_card_that_holds_nothing_out_changes_nothing(folder, header):
+    write_files(folder, "a/x.jsonl b/x.jsonl")
+    (folder / "README.md").write_text(f"---\n{header}\n---\n")
+    assert indexed(folder) == (2, "")
+
+
+def test_parquet_files_are_held_to_their_summary(folder):
+    table, footers = pa.table({"id": [1, 2, 3], "day": [1, 1, 2]}), []
+    pq.write_to_dataset(table, folder, ["day"], basename_template="{i}.parquet", metadata_collector=footers)
+    pq.write_metadata(table.drop("day").schema, folder / "_metadata", footers)
+    assert indexed(folder) == (3, "")
+    pq.write_table(pa.table({"id": [9]}), folder / "day=1/stale.parquet")
+    assert_refused(["index", folder], "stale.parquet", "_metadata", "--exclude")
+    rows = pyarrow.dataset.parquet_dataset(folder / "_metadata").count_rows()
+    assert indexed(folder, "--exclude", "stale*")[0] == rows
+    shutil.rmtree(folder / "day=1")
+    assert_refused(["index", folder], "day=1/0.parquet", "is missing", GAP)
+
+
+def spark_batch(name):
+    return b"v1\n" + json.dumps({"path": f"s3a://b/t/day=a%20b/{name}", "action": "add"}).encode()
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        {"_spark_metadata/8": b"gone\nbad", "_spark_metadata/9.compact": spark_batch("part-0-tid-1-a.jsonl")},
+        {"day=a b/_started_1": b"", "day=a b/_committed_1": {"removed": []}, "day=a b/_started_2": b""},
+        {"day=a b/_committed_1": {"added": ["part-0-tid-1-a.jsonl"], "removed": ["part-0-tid-2-b.jsonl"]}},
+    ],
+)
+def test_files_that_spark_has_not_committed_are_refused(folder, log):
+    write(folder, log | {f"day=a b/part-0-tid-{name}.jsonl": {"id": name} for name in ("1-a", "2-b")})
+    assert_refused(["index", folder], "tid-2-b", "--exclude")
+    assert indexed(folder, "--exclude", "*tid-2-*")[0] == 1
+
+
+@pytest.mark.parametrize(
+    ("names", "missing"),
+    [
+        ("train-00000-of-00003 train-00002-of-00003", "train-00001-of-00003"),
+        ("c4.00000-of-00003 c4.00001-of-00003", "c4.00002-of-00003"),
+        ("part_2_of_3 part_3_of_3", "part_1_of_3"),
+        ("de/a-0-of-2 de/a-1-of-2 en/a-0-of-2", "en/a-1-of-2"),
+        ("a-00000-of-00003-0123456789abcdef a-00002-of-00003-fedcba9876543210", "a-00001-of-00003"),
+        ("shard-000000 shard-000001 shard-000003", "shard-000002"),
+        ("00 01 03", "02"),
+    ],
+)
+def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, missing):
+    write(folder, {f"{name}.jsonl": {"id": name} for name in names.split()})
+    assert_refused(plan_of(folder), folder / missing, "is missing", GAP)
+    for flags in [(GAP,), ("--exclude", f"{missing}*")]:
+        assert indexed(folder, *flags) == (len(names.split()), "")
+    # The manifest that is now in the cache does not speak for another job.
+    assert_refused(plan_of(folder), folder / missing, GAP)
+
+
+@pytest.mark.parametrize(
+    "paths",
+    [
+        "a-1-of-2.jsonl a-2-of-2.jsonl b-0-of-1.jsonl",
+        "a-0-of-2.jsonl a-1-of-2.jsonl a-2-of-2.jsonl",
+        "x/a-0-of-2.jsonl y/a-1-of-2.jsonl z/a-0-of-1.jsonl",
+        "2019.jsonl 2021.jsonl 2020-01.jsonl 2020-03.jsonl speaker_001.jsonl speaker_003.jsonl",
+        "offset-00000.jsonl offset-01000.jsonl part-00000.jsonl part-00002.jsonl",
+        "cat/0000.jpg cat/0002.jpg scan/page-00001-of-00003.jpg scan/page-00001-of-00002.jpg",
+    ],
+)
+def test_other_numbers_in_names_are_no_gap(folder, paths):
+    write_files(folder, paths)
+    assert indexed(folder) == (len(paths.split()), "")
+
+
+def test_a_gap_that_the_user_has_made_is_meant(monkeypatch, folder):
+    write_files(folder, "x/a-0-of-3.jsonl x/a-1-of-3.jsonl y/a-2-of-3.jsonl")
+    assert indexed(folder, "--exclude", "y")[0] == indexed(folder, "--validation", "y")[0] == 2
+    assert indexed(folder / "x/a-1-of-3.jsonl")[0] == 1
+    with bucket(monkeypatch, {f"a-{number}-of-3.jsonl": b"{}" for number in range(3)}):
+        assert indexed("s3://bucket/a-{0..1}-of-3.jsonl")[0] == 2
+
+
+def test_a_job_with_a_gap_goes_on_without_the_flag(up, folder):
+    write_files(folder, "a-0-of-3.jsonl a-2-of-3.jsonl")
+    cluster = up(1, GAP, corpus=folder)
+    job = cluster.epoch(0)["w0"].job
+    cluster.stop()
+    with Cluster(folder, cluster.run, 1) as resumed:
+        part = resumed.epoch(1)["w0"]
+        assert (part.job, len(part)) == (job, 2)
+
+
+LINE, TAR = b'{"id": 1}\n', tar_of({"a.txt": b"text"})
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a-0-of-2.jsonl": LINE, "a-1-of-2.jsonl": LINE, "a-0-of-1.jsonl": LINE},
+        {"a-0-of-1-0123456789abcdef.jsonl": LINE, "a-0-of-1-fedcba9876543210.jsonl": LINE},
+        {"a.jsonl": LINE, "a.jsonl.gz": gzip.compress(LINE)},
+        {"a.jsonl.zst": zstd(LINE), "a.jsonl.gz": gzip.compress(LINE)},
+        {"a.tar": TAR, "a.tgz": gzip.compress(TAR)},
+        {"a.tar": TAR, "a (1).tar": TAR},
+    ],
+    ids=" ".join,
+)
+def test_shards_that_are_there_twice_are_refused(folder, files):
+    write(folder, files)
+    *_, second = files
+    assert_refused(["index", folder, GAP], second, "twice", "--exclude", "--train-on")
+    assert indexed(folder, "--exclude", second)[0] == len(files) - 1
+    assert indexed(folder, "--train-on", second)[0] == len(files)
+
+
+def test_files_that_are_only_named_like_copies_both_count(folder):
+    write(folder, {"a.jsonl": LINE, "a.jsonl.gz": gzip.compress(b"{}"), "a (1).jsonl": b'{"id": 2}'})
+    assert indexed(folder) == (3, "")

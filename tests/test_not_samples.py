@@ -1,0 +1,119 @@
+"""A file that only stands for data, or holds many records, does not pass for one sample."""
+
+import gzip
+import io
+import random
+import struct
+import zlib
+
+import pyarrow as pa
+import pytest
+from pyarrow import orc
+
+from memory_bucket import bucket
+from test_bad_input import assert_refused
+from test_corpus_lists import TAR, write
+from test_formats import received
+from test_selection import indexed
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+# Two empty records: a length, its masked CRC-32C, and that of no data.
+TFRECORD = 2 * bytes.fromhex("0000000000000000 29039807 d8ea82a2")
+LFS = b"version https://git-lfs.github.com/spec/v1\noid sha256:" + b"0" * 64 + b"\nsize 12345\n"
+
+
+def orc_file():
+    orc.write_table(pa.table({"id": [1, 2]}), written := io.BytesIO())
+    return written.getvalue()
+
+
+NO_SAMPLES = {
+    "pets-train.tfrecord-00000-of-00001": (b"", "TFRecord"),
+    "train-00000-of-00001": (TFRECORD, "TFRecord"),
+    "train.record": (gzip.compress(TFRECORD), "TFRecord"),
+    "train.zz": (zlib.compress(TFRECORD), "TFRecord"),
+    "grain": (bytes.fromhex("83af70d10d884a3f") + bytes(56), "ArrayRecord"),
+    "train.rec": (struct.pack("<2I", 0xCED7230A, 4) + b"data", "RecordIO"),
+    "data.mdb": (bytes(16) + struct.pack("<2I", 0xBEEFC0DE, 1), "LMDB"),
+    "000000_0": (orc_file(), "ORC"),
+    "part-m-0": (b'Obj\x01\x02\x16avro.schema\x0c"long"', "Avro"),
+    "part-r-0": (b"SEQ\x06\x19org.apache.hadoop.io.Text", "SequenceFile"),
+    "000005.ldb": (bytes(40) + struct.pack("<Q", 0xDB4775248B80FB57), "LevelDB"),
+    "images.db": (b"SQLite format 3\0", "SQLite"),
+    "crawl.warc.wet.gz": (gzip.compress(b"WARC/1.0\r\n"), "WARC"),
+    "t.lance/data/0.lance": (b"LANC", "Lance"),
+    "chunk-0-0.bin": (struct.pack("<4I", 2, 16, 17, 18) + b"ab", "LitData"),
+    "chunk-0-0.zstd.bin": (b"packed", "LitData"),
+    "train-00000-of-00001.csv": (b"a,b\n1,2\n", "shards of .csv"),
+    "shard-0": (TAR, "tar shard"),
+    "cat/2.jpg": (LFS, "Git LFS"),
+    "cat/3.jpg": (b"/annex/objects/SHA256E-s9--00.jpg\n", "git-annex"),
+    "cat/4.jpg": (b"../.git/annex/objects/a/b/SHA256E-s9--00.jpg", "git-annex"),
+    "cat/5.jpg": (b"# xet version 0\nfilesize = 9\n", "Xet"),
+    "dog.dvc": (b"outs:\n- md5: 00.dir\n  path: dog\n", "DVC"),
+    "cat/6.jpg.crdownload": (b"\xff\xd8", "did not finish"),
+    "cat/7.jpg_.gstmp": (b"\xff\xd8", "did not finish"),
+}
+
+
+@pytest.mark.parametrize("name", NO_SAMPLES)
+def test_a_file_that_is_no_sample_is_refused_with_the_flags_that_settle_it(folder, name):
+    contents, word = NO_SAMPLES[name]
+    write(folder, {"cat/1.jpg": b"\xff\xd8", name: contents})
+    assert_refused(["index", folder], folder / name, word, "--exclude", "--format files")
+    assert indexed(folder, "--format", "files")[0] == 2
+
+
+def test_ordinary_files_that_look_a_little_like_those_are_samples(folder):
+    rng = random.Random(0)
+    files = {f"noise/{number}": rng.randbytes(rng.randrange(40)) for number in range(2000)}
+    files |= {
+        f"text/{word}.txt": f"{word} is a word".encode() for word in ("ORC", "SEQ", "Obj", "The odd DUCK")
+    }
+    files |= {"zeros.bin": bytes(2048), "chunk-0-0.bin": b"speech", "wheel.part": b"solid", "a.rec": b"sound"}
+    files |= {"scan.h5": b"\x89HDF\r\n\x1a\n", "book.cbt": TAR, "lfs.md": LFS + b"explained " * 100}
+    write(folder, files)
+    assert indexed(folder) == (len(files), "")
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.jsonl", "a.jsonl.gz", "a.tar", "a.mds"])
+def test_a_pointer_in_place_of_a_shard_is_named_as_such(folder, name):
+    write(folder, {name: LFS})
+    assert_refused(["index", folder], name, "Git LFS pointer")
+
+
+@pytest.mark.parametrize(
+    ("chunk", "record", "word"), [("chunk-0-0.bin", "index.json", "LitData"), ("x/0.0", "x/.zarray", "Zarr")]
+)
+def test_a_chunk_is_known_by_the_record_beside_it(folder, chunk, record, word):
+    write(folder, {chunk: b"packed", record: {}, "a.json": {}})
+    assert_refused(["index", folder, "--exclude", "*.json"], chunk, word, "--format files")
+
+
+@pytest.mark.parametrize("name", ["0.tar.idx", "0.idx", "0_stats.json", "sizes.json", "_SUCCESS"])
+def test_an_index_of_tar_shards_is_no_sample(folder, name):
+    write(folder, {"0.tar": TAR, name: b"{}"})
+    assert_refused(["index", folder], name, "--exclude", "--train-on")
+    assert [indexed(folder, flag, name)[0] for flag in ("--exclude", "--train-on")] == [1, 2]
+
+
+def test_no_kind_of_folder_marker_is_a_sample(up, monkeypatch):
+    files = {"a/1.jpg": b"1", "b-2": b"", "b.jpg": b"2", "b/1.jpg": b"3", "c&d/1.jpg": b"4"}
+    files |= {"e": b"a file too", "e/1.jpg": b"5", "empty": b""}
+    markers = {"a_$folder$": b"", "a/": b"", "b": b"", "c&d/": b"folder", "e/": b"", "no&files/": b"folder"}
+    markers |= {"s3fs": b"", "azure": b"", "notes": b"", "": b"folder"}
+    headers = {
+        "d/s3fs": {"Content-Type": "application/x-directory; charset=UTF-8"},
+        "d/azure": {"x-amz-meta-hdi_isfolder": "true"},
+    }
+    objects = {f"d/{key}": body for key, body in (files | markers | {"notes/a.txt": b"6"}).items()}
+    with bucket(monkeypatch, objects, headers) as requests:
+        assert received(up(2, "--exclude", "*.txt", corpus="s3://bucket/d"), decode=bytes) == files
+    asked = {key for method, key in requests if method == "HEAD"}
+    assert asked == {"d/b-2", "d/e", "d/empty", "d/s3fs", "d/azure"}
+
+
+def test_hadoops_marker_in_a_copy_of_a_bucket_is_passed_over(folder):
+    write(folder, {"day=1_$folder$": b"", "day=1/a.jsonl": {}})
+    assert indexed(folder) == (1, "")
