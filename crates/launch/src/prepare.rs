@@ -162,7 +162,8 @@ impl Launch {
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
-        let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port());
+        let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port())
+            + self.place.note_on_head;
         // Absent while others index the corpus, which may rightly take hours.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
@@ -409,6 +410,10 @@ impl Launch {
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, &manifest, earlier_jobs)?;
+            } else if manifest.is_of_an_earlier_version()
+                && !earlier_jobs.iter().any(|it| self.resumes(it, &manifest))
+            {
+                indexing::check_files(&corpus, &manifest, Strays::Ignore, false)?;
             }
             manifest
         } else if self.args.new_job {
