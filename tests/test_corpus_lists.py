@@ -91,6 +91,26 @@ def test_tar_shards_in_a_bucket_are_held_to_their_list(monkeypatch, name, record
         assert indexed(corpus, *flags, GAP)[0] == 3
 
 
+def test_a_range_of_shards_is_held_to_the_splits_beside_it(monkeypatch):
+    with bucket(monkeypatch, SHARDS | {".nv-meta/split.yaml": SPLITS}):
+        assert_refused(["index", "s3://bucket/shard_{000..003}.tar"], "shard_003.tar", "--validation")
+        assert [indexed(f"s3://bucket/shard_{{{it}}}.tar")[0] for it in ("000..001", "003..004")] == [2, 2]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("testing_list.txt", "yes/2.wav\n"),
+        ("README.md", "---\nconfigs: [data_files: [yes/1*, {split: test, path: yes/2*}]]\n---"),
+    ],
+)
+def test_plain_files_that_a_list_holds_out_are_refused(folder, name, text):
+    write(folder, {"yes/1.wav": b"1", "yes/2.wav": b"2", name: text.encode()})
+    flags = ("--exclude", "*.{txt,md}")
+    assert_refused(["index", folder, *flags], "yes/2.wav", "held out", name)
+    assert indexed(folder, *flags, "--validation", "2.wav")[0] == 1
+
+
 def test_a_damaged_list_of_splits_is_not_passed_over(folder):
     write(folder, SHARDS | {".nv-meta/split.yaml": SPLITS[:5]})
     assert_refused(["index", folder], "split.yaml", "--exclude")
@@ -198,6 +218,11 @@ def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, m
 def test_other_numbers_in_names_are_no_gap(folder, paths):
     write_files(folder, paths)
     assert indexed(folder) == (len(paths.split()), "")
+
+
+def test_shards_that_are_taken_whole_are_held_to_their_numbers_too(folder):
+    write_files(folder, "a.tfrecord-00000-of-00003 a.tfrecord-00002-of-00003")
+    assert_refused(["index", folder, "--format", "files"], "a.tfrecord-00001-of-00003", GAP)
 
 
 def test_a_gap_that_the_user_has_made_is_meant(monkeypatch, folder):

@@ -140,7 +140,7 @@ def plan_of(folder, *flags):
         ("train/cat/1.jpg", "val/cat/2.jpg", ()),
         ("Train/cat/1.jpg", "Test/cat/2.jpg", ()),
         ("data/train-0.jsonl", "data/test-0.jsonl", ()),
-        ("c4-train.0-of-9.jsonl", "c4-validation.0-of-1.jsonl", ()),
+        ("c4-train.0-of-1.jsonl", "c4-validation.0-of-1.jsonl", ()),
         ("web_train_1.bin", "web_val_0.bin", ("--format=tokens", "--window=6", "--token-bytes=2")),
         ("train/a/1 val/a/2", "test/a/3", ("--validation", "val")),
     ],

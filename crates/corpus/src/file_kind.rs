@@ -124,6 +124,8 @@ pub enum Record {
     EnergonSplits,
     /// Of wids, timm or open_clip.
     ShardIndex,
+    /// Of Speech Commands.
+    HeldOutList,
     TokenIndex,
     ParquetSummary,
     SparkLog,
@@ -160,6 +162,7 @@ impl Record {
             (_, b"shardindex.json" | b"wids-meta.json" | b"_info.json" | b"sizes.json") => {
                 Some((Self::ShardIndex, folder))
             }
+            (_, b"validation_list.txt" | b"testing_list.txt") => Some((Self::HeldOutList, folder)),
             (_, b"_metadata") => Some((Self::ParquetSummary, folder)),
             (_, b".zarray" | b"zarr.json") => Some((Self::ZarrArray, folder)),
             _ if name.starts_with(b"_started_") || name.starts_with(b"_committed_") => {

@@ -26,7 +26,13 @@ const BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_ROWS: u64 = 256;
 
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Option<RowSchema>, FormatError> {
-    let footer = with_true_total(read_footer(input.size(), |end, bytes| input.read_before(end, bytes))?)?;
+    let footer = with_true_total(read_footer(input.size(), |end, bytes| input.read_before(end, bytes))?);
+    let has_values = |group: &RowGroupMetaData| group.columns().iter().any(|chunk| chunk.num_values() > 0);
+    if !context.is_indexed
+        && footer.row_groups().iter().any(|group| group.num_rows() <= 0 && has_values(group))
+    {
+        return Err(FormatError::damaged("its footer counts no rows in a row group that has values"));
+    }
     if footer.file_metadata().num_rows() == 0 {
         return Ok(None);
     }
@@ -89,15 +95,11 @@ pub fn summary(file: &[u8]) -> Option<BTreeSet<String>> {
 
 /// Some writers leave the footer's total of rows at 0, or too low. pyarrow and DuckDB go by the row groups, but the
 /// library here reads no more at once than that total.
-fn with_true_total(footer: ParquetMetaData) -> Result<ParquetMetaData, FormatError> {
+fn with_true_total(footer: ParquetMetaData) -> ParquetMetaData {
     let (file, groups) = (footer.file_metadata(), footer.row_groups());
-    let has_values = |group: &RowGroupMetaData| group.columns().iter().any(|chunk| chunk.num_values() > 0);
-    if groups.iter().any(|group| group.num_rows() <= 0 && has_values(group)) {
-        return Err(FormatError::damaged("its footer counts no rows in a row group that has values"));
-    }
     let rows = groups.iter().map(RowGroupMetaData::num_rows).fold(0, i64::saturating_add);
     if rows <= file.num_rows() {
-        return Ok(footer);
+        return footer;
     }
     let file = FileMetaData::new(
         file.version(),
@@ -107,7 +109,7 @@ fn with_true_total(footer: ParquetMetaData) -> Result<ParquetMetaData, FormatErr
         file.schema_descr_ptr(),
         file.column_orders().cloned(),
     );
-    Ok(ParquetMetaData::new(file, groups.to_vec()))
+    ParquetMetaData::new(file, groups.to_vec())
 }
 
 /// `read_before` is as [`Input::read_before`].

@@ -65,7 +65,9 @@ fn refuse_other_formats(path: &[u8], start: &[u8], file_bytes: u64) -> Result<()
             UNPACK,
         ));
     }
-    let is_safetensors = path.ends_with(b".safetensors") || start.get(3..10) == Some(b"\0\0\0\0\0{\"");
+    // The length of a header, as a u64, and the start of its JSON.
+    let is_safetensors = path.ends_with(b".safetensors")
+        || matches!(start, [_, _, _, 0, 0, 0, 0, 0, b'{', b'"', b' '..=b'~', b' '..=b'~', ..]);
     // The start of a frame, whose length is a u64.
     let is_pickle = matches!(start, [0x80, 4 | 5, 0x95, _, _, _, _, 0, 0, 0, 0, ..]);
     let is_packed = split_compression(path).1.is_some()

@@ -120,6 +120,14 @@ impl FileList {
         })
     }
 
+    /// `validation_list.txt` or `testing_list.txt`, with a path a line. All other files are for training.
+    pub fn of_held_out((name, text): &Document) -> Self {
+        let split = Role::HeldOut(name.trim_end_matches("_list.txt").into());
+        let paths: FxHashSet<_> = String::from_utf8_lossy(text).lines().map(String::from).collect();
+        let role = move |path: &str| Some(if paths.contains(path) { split.clone() } else { Role::Training });
+        Self { role: Box::new(role), required: Vec::new() }
+    }
+
     /// `_metadata`: a Parquet footer with the row groups of all files.
     pub fn of_parquet_summary(bytes: &[u8]) -> Option<Self> {
         parquet_summary(bytes).map(Self::of_training)

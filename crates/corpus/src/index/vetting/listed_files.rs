@@ -13,15 +13,16 @@ use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, Record, file_name},
+    formats::Input,
     index::{listing::names, records::under},
     parallel::on_threads,
-    source::File,
+    source::{File, Source},
 };
 
 /// One list, applied to the shards under its folder.
 pub struct Applied<'a> {
-    /// The first of the files that hold the list.
-    record: &'a File,
+    /// The full name of the first of the files that hold the list.
+    record: String,
     folder: &'a [u8],
     is_damaged: bool,
     shards: Vec<(&'a File, Option<Role>)>,
@@ -30,6 +31,9 @@ pub struct Applied<'a> {
 
 /// Reads the lists that have a say, sorted by path.
 pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
+    if !corpus.source.is_a_whole_folder() {
+        return read_beside_named_shards(corpus).map(Vec::from_iter);
+    }
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for file in corpus.records {
         let Some((record, folder)) = Record::of(&file.path) else { continue };
@@ -37,6 +41,7 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
             Record::SparkLog | Record::CommitMark => None,
             Record::EnergonSplits
             | Record::DatasetCard
+            | Record::HeldOutList
             | Record::Index
             | Record::ShardIndex
             | Record::ParquetSummary => Some(&file.path),
@@ -44,43 +49,72 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
         };
         lists.entry((folder, record, alone)).or_default().push(file);
     }
-    let applied = on_threads(
-        corpus.source.useful_concurrency(),
-        Vec::from_iter(lists),
-        |((folder, record, _), files)| apply(corpus, record, folder, files),
-    )?;
+    let read = |((folder, record, _), files)| apply(corpus, corpus.source, record, folder, files);
+    let applied = on_threads(corpus.source.useful_concurrency(), Vec::from_iter(lists), read)?;
     let mut applied = Vec::from_iter(applied.into_iter().flatten());
-    applied.sort_by_key(|list| &list.record.path);
+    applied.sort_by(|a, b| a.record.cmp(&b.record));
     Ok(applied)
+}
+
+/// A range such as `shard_{000..099}.tar` may take in Energon's held-out shards, since their names do not differ.
+fn read_beside_named_shards<'a>(corpus: &'a Vetting) -> Result<Option<Applied<'a>>, CorpusError> {
+    if !matches!(corpus.files, [first, _, ..] if corpus.kind(&first.path).is_shard()) {
+        return Ok(None);
+    }
+    let Some((source, file)) = corpus.source.companion(b".nv-meta/split.yaml")? else { return Ok(None) };
+    let list = apply(corpus, &*source, Record::EnergonSplits, b"", vec![&file])?;
+    // Some web servers answer any path with a page of their own.
+    Ok(list.filter(|list| !list.is_damaged).map(|list| Applied { required: Vec::new(), ..list }))
 }
 
 fn apply<'a>(
     corpus: &'a Vetting,
+    source: &dyn Source,
     kind: Record,
     folder: &'a [u8],
-    files: Vec<&'a File>,
+    files: Vec<&File>,
 ) -> Result<Option<Applied<'a>>, CorpusError> {
-    // MDS's own `index.json` has already decided which of its shards count.
-    let is_shard = |file: &&File| !matches!(corpus.kind(&file.path), FileKind::Whole | FileKind::Mds);
-    let (record, shards) = (files[0], Vec::from_iter(under(corpus.files, folder).iter().filter(is_shard)));
-    if shards.is_empty() {
+    let is_covered = |file: &&File| match corpus.kind(&file.path) {
+        // Deeper in a tree of plain files, a README is one more sample.
+        FileKind::Whole => kind == Record::HeldOutList || (kind == Record::DatasetCard && folder.is_empty()),
+        // Its own `index.json` has already decided which shards count.
+        FileKind::Mds => false,
+        _ => true,
+    };
+    let (record, covered) =
+        (source.name(&files[0].path), under(corpus.files, folder).iter().filter(is_covered));
+    if covered.clone().next().is_none() {
         return Ok(None);
     }
-    let Some(FileList { role, required }) = fetch(corpus, kind, files)?.and_then(|it| parse(kind, &it))
+    let Some(FileList { role, required }) =
+        fetch(corpus, source, kind, files)?.and_then(|it| parse(kind, &it))
     else {
         // Unrelated files have the other lists' names too.
         let is_damaged = kind == Record::EnergonSplits;
         return Ok(Some(Applied { record, folder, is_damaged, shards: Vec::new(), required: Vec::new() }));
     };
     let with_role = |file: &'a File| (file, role(&String::from_utf8_lossy(&file.path[folder.len()..])));
-    let shards = Vec::from_iter(shards.into_iter().map(with_role));
+    let roles = covered.map(with_role);
     // With none of its training files, it is the list of an earlier layout, or the user has chosen another part.
-    let has_a_say = shards.iter().any(|(_, role)| *role == Some(Role::Training));
-    Ok(has_a_say.then_some(Applied { record, folder, is_damaged: false, shards, required }))
+    if !roles.clone().any(|(_, role)| role == Some(Role::Training)) {
+        return Ok(None);
+    }
+    // No list claims to have all plain files, but one may hold some out.
+    let is_judged = |(file, role): &(&File, Option<Role>)| {
+        corpus.kind(&file.path) != FileKind::Whole || matches!(role, Some(Role::HeldOut(_)))
+    };
+    Ok(Some(Applied {
+        record,
+        folder,
+        is_damaged: false,
+        shards: roles.filter(is_judged).collect(),
+        required,
+    }))
 }
 
 fn fetch(
     corpus: &Vetting,
+    source: &dyn Source,
     kind: Record,
     mut files: Vec<&File>,
 ) -> Result<Option<Vec<Document>>, CorpusError> {
@@ -91,7 +125,8 @@ fn fetch(
         files.drain(..files.iter().rposition(|file| file.path.ends_with(b".compact")).unwrap_or(0));
     }
     let read = |file: &File| {
-        Ok(if_readable(corpus.input(file).read(0..file.stamp.bytes))?.map(|it| (name(file), it)))
+        Ok(if_readable(Input::new(source, file, corpus.meter).read(0..file.stamp.bytes))?
+            .map(|it| (name(file), it)))
     };
     files.into_iter().map(read).collect()
 }
@@ -101,6 +136,7 @@ fn parse(kind: Record, documents: &[Document]) -> Option<FileList> {
     match kind {
         Record::EnergonSplits => FileList::of_energon(first),
         Record::DatasetCard => dataset_card::read(first),
+        Record::HeldOutList => documents.first().map(FileList::of_held_out),
         Record::ParquetSummary => FileList::of_parquet_summary(first),
         Record::SparkLog => FileList::of_spark_log(documents),
         Record::CommitMark => FileList::of_commit_marks(documents),
@@ -113,7 +149,7 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
     let all = lists.iter().flat_map(|list| &list.shards);
     let listed: FxHashSet<_> = all.filter(|(_, role)| role.is_some()).map(|(file, _)| &file.path).collect();
     lists.iter().find_map(|list| {
-        let record = corpus.source.name(&list.record.path);
+        let record = list.record.clone();
         if list.is_damaged {
             return Some(Doubt::new(
                 DoubtKind::Damaged,
@@ -151,7 +187,7 @@ pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
             .map(|name| [list.folder, name.as_bytes()].concat())
             .filter(is_missing)
             .min()?;
-        let problem = format!("is missing, though {} lists it", corpus.source.name(&list.record.path));
+        let problem = format!("is missing, though {} lists it", list.record);
         Some(Doubt::new(DoubtKind::MissingShard, corpus.source.name(&path), problem))
     })
 }

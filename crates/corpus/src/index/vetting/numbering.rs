@@ -11,7 +11,7 @@ use regex::bytes::Regex;
 use super::{Verdict, Vetting};
 use crate::{
     doubt::{Doubt, DoubtKind},
-    file_kind::{extension, file_name, folder_of, split_compression},
+    file_kind::{FileKind, extension, file_name, folder_of, split_compression},
     filter::Filter,
     key::printable,
     source::File,
@@ -64,9 +64,20 @@ impl<'a> Shard<'a> {
     }
 }
 
+/// The files whose numbers are those of shards. One that is taken whole may be a shard all the same, as a TFRecord
+/// file under `--format files` is. `page-00001-of-00003.jpg` is none.
+fn numbered<'a>(corpus: &'a Vetting) -> impl Iterator<Item = &'a File> {
+    static TAKEN_WHOLE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?-u)-of-\d{5,}(\.(arrow|bin|csv|jsonl?|npy|parquet|tar|tfrec\w*))?$").unwrap()
+    });
+    corpus.files.iter().filter(|file| {
+        corpus.kind(&file.path) != FileKind::Whole || TAKEN_WHOLE.is_match(split_compression(&file.path).0)
+    })
+}
+
 /// Finds the shards of two writes in one folder: they have different totals, or one number under two hashes.
 pub fn find_doubled(corpus: &Vetting) -> Option<Doubt> {
-    let shards = corpus.shards().filter_map(Shard::of);
+    let shards = numbered(corpus).filter_map(Shard::of);
     let shards = shards.filter(|shard| shard.total.is_some() && !(corpus.is_decided)(shard.path));
     let (first, second) =
         grouped(shards, |it| (folder_of(it.path), it.prefix, it.suffix)).find_map(|set| {
@@ -101,7 +112,7 @@ pub fn find_gap(corpus: &Vetting) -> Verdict {
 }
 
 fn gap_among(corpus: &Vetting, excluded: &[File]) -> Option<Doubt> {
-    let shards = corpus.shards().chain(excluded).filter_map(Shard::of);
+    let shards = numbered(corpus).chain(excluded).filter_map(Shard::of);
     let mut in_use = sets(shards).filter(|set| set.iter().any(|shard| corpus.file(shard.path).is_some()));
     in_use.find_map(|set| {
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
-    file_kind::Record,
+    file_kind::{Record, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -81,7 +81,10 @@ impl Objects {
     async fn describe(&self, listed: Listed, filter: &Filter) -> Result<Option<File>, CorpusError> {
         let Listed { meta: listed, has_children } = listed;
         let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
-        if path.is_empty() || filter.hides(path) || (has_children && listed.size == 0) {
+        if path.is_empty()
+            || filter.hides(path)
+            || (listed.size == 0 && (has_children || is_folder_marker(path)))
+        {
             return Ok(None);
         }
         if listed.size > 0 && listed.e_tag.is_some() && !has_children && !self.store.is_web() {
