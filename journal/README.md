@@ -75,6 +75,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
 - [Settings that select samples](settings-that-select-samples.md): why `--exclude` belongs to the job
+- [What a corpus says of itself](what-a-corpus-says-of-itself.md): lists, shard numbers, token headers, and files that are no sample
+- [Shards whose schemas differ](shards-whose-schemas-differ.md): empty columns, stored indexes and padding
 - [Class labels](class-labels.md): ImageFolder's classes
 - [A validation split](a-validation-split.md): samples that no stream offers
 

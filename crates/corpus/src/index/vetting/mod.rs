@@ -40,15 +40,16 @@ impl Vetting<'_> {
     /// Missing shards come last, since the flag that allows them must hide no other doubt.
     pub fn first_doubt(&self) -> Verdict {
         let (lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
+        let numbered = numbering::read(self);
         let checks: [&dyn Fn() -> Verdict; 8] = [
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes)),
             &|| Ok(strays::find(self)),
-            &|| Ok(numbering::find_doubled(self)),
+            &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
             &|| Ok(listed_files::find_missing(self, &lists)),
             &|| Ok(token_indexes::find_missing(self, &indexes)),
-            &|| numbering::find_gap(self),
+            &|| numbering::find_gap(self, &numbered),
         ];
         checks.iter().find_map(|check| check().transpose()).transpose()
     }

@@ -6,6 +6,7 @@ use std::{
     sync::{LazyLock, Mutex},
 };
 
+use rayon::prelude::*;
 use regex::bytes::Regex;
 
 use super::{Verdict, Vetting};
@@ -30,7 +31,7 @@ static WITHOUT_TOTAL: LazyLock<Regex> =
 
 /// The parts of a numbered file's path.
 #[derive(Clone, Copy)]
-struct Shard<'a> {
+pub struct Shard<'a> {
     path: &'a [u8],
     prefix: &'a [u8],
     number: u32,
@@ -66,19 +67,21 @@ impl<'a> Shard<'a> {
 
 /// The files whose numbers are those of shards. One that is taken whole may be a shard all the same, as a TFRecord
 /// file under `--format files` is. `page-00001-of-00003.jpg` is none.
-fn numbered<'a>(corpus: &'a Vetting) -> impl Iterator<Item = &'a File> {
+pub fn read<'a>(corpus: &'a Vetting) -> Vec<Shard<'a>> {
     static TAKEN_WHOLE: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"(?-u)-of-\d{5,}(\.(arrow|bin|csv|jsonl?|npy|parquet|tar|tfrec\w*))?$").unwrap()
     });
-    corpus.files.iter().filter(|file| {
-        corpus.kind(&file.path) != FileKind::Whole || TAKEN_WHOLE.is_match(split_compression(&file.path).0)
-    })
+    let is_shard = |file: &&File| {
+        corpus.kind(&file.path) != FileKind::Whole
+            || TAKEN_WHOLE.is_match(file_name(split_compression(&file.path).0))
+    };
+    corpus.files.par_iter().filter(is_shard).filter_map(Shard::of).collect()
 }
 
 /// Finds the shards of two writes in one folder: they have different totals, or one number under two hashes.
-pub fn find_doubled(corpus: &Vetting) -> Option<Doubt> {
-    let shards = numbered(corpus).filter_map(Shard::of);
-    let shards = shards.filter(|shard| shard.total.is_some() && !(corpus.is_decided)(shard.path));
+pub fn find_doubled(corpus: &Vetting, shards: &[Shard]) -> Option<Doubt> {
+    let shards =
+        shards.iter().copied().filter(|shard| shard.total.is_some() && !(corpus.is_decided)(shard.path));
     let (first, second) =
         grouped(shards, |it| (folder_of(it.path), it.prefix, it.suffix)).find_map(|set| {
             let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
@@ -93,11 +96,11 @@ pub fn find_doubled(corpus: &Vetting) -> Option<Doubt> {
 }
 
 /// A gap is meant if the user has made it, by naming the files or by `--exclude`.
-pub fn find_gap(corpus: &Vetting) -> Verdict {
+pub fn find_gap(corpus: &Vetting, shards: &[Shard]) -> Verdict {
     if !corpus.source.is_a_whole_folder() {
         return Ok(None);
     }
-    let gap = gap_among(corpus, &[]);
+    let gap = gap_among(corpus, shards, &[]);
     if gap.is_none() || corpus.selection.exclude.is_empty() {
         return Ok(gap);
     }
@@ -108,11 +111,11 @@ pub fn find_gap(corpus: &Vetting) -> Verdict {
             excluded.lock().unwrap().push(file);
         }
     })?;
-    Ok(gap_among(corpus, &excluded.into_inner().unwrap()))
+    Ok(gap_among(corpus, shards, &excluded.into_inner().unwrap()))
 }
 
-fn gap_among(corpus: &Vetting, excluded: &[File]) -> Option<Doubt> {
-    let shards = numbered(corpus).chain(excluded).filter_map(Shard::of);
+fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Doubt> {
+    let shards = shards.iter().copied().chain(excluded.iter().filter_map(Shard::of));
     let mut in_use = sets(shards).filter(|set| set.iter().any(|shard| corpus.file(shard.path).is_some()));
     in_use.find_map(|set| {
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));

@@ -1,0 +1,57 @@
+# What a corpus says of itself
+
+## The problem
+
+Files from the formats' own writers gave wrong samples with no error:
+
+- Energon's validation and test shards were trained on: 10 shards for a training split of 8.
+- A missing `-00001-of-00003` lost a third of the rows. A second set of shards, or an unpacked copy, doubled them.
+- llm.c's header of 1,024 bytes was trained on, and shifted every window. Megatron's int32 was cut in two under `--token-bytes 2`.
+- A TFRecord shard under its usual name was one sample, and so was a folder's marker.
+
+Two limits held for the fix. A corpus that was read rightly keeps its slices and is not newly refused, but for a gap in its shards. And a job that has begun goes on.
+
+## Refuse, or leave out
+
+| option | why not, or why |
+|---|---|
+| Warn | A warning in a cluster's log is not read, and the model is still wrong |
+| Leave held-out and doubled shards out unasked | It guesses between `--validation` and `--exclude`, and between two sets of shards. One command line would give other samples than in 0.2.0, silently |
+| **Refuse, and name the flag** | The checks never change which files are samples, so they cannot change anybody's slices |
+
+Samples change in only three places, where one reading is right: a token header is skipped, a folder marker is dropped, and a Parquet file gives its row groups.
+
+## Where the flag for a gap lives
+
+`--exclude` of the missing name works, but changes the job's id, and is no use for 900 missing shards. A field of `Selection` would be in the digest too.
+So `--allow-missing-shards` is a `Waiver` in the options of indexing. That alone would let a manifest made with the flag vouch, from the cache, for a job without it.
+The manifest therefore stores the `Doubt` that was waived, and each new job raises it again. A job that has begun, and a node that joins one, waive every doubt.
+Only one doubt is stored, so gaps are checked last: the flag must not hide a doubled shard.
+
+## What keeps right corpora from being refused
+
+- `a.jsonl` and `a.jsonl.gz` are copies only if their first MiB agrees. Names alone would refuse two different files.
+- A count with no total is checked only if it is padded, starts at 0 or `00001`, and is at least half there. Years, months and ids are not. Spark's `part-` skips empty tasks.
+- A list with none of its training files present has no say: it is of an earlier layout, or the user chose another split.
+- A gap that `--exclude` made may be in a folder that the listing skipped. A second listing looks, but only on the way to a refusal.
+- Record files go by signature, such as TFRecord's CRC of its first length. `ORC` and `SEQ` alone also start texts, so ORC goes by its last bytes.
+  HDF5, `.npz` and `.zip` are often one sample a file, and pass unless they are numbered like shards.
+- A window that divides the rows of an `.npy` never spans two, so it is accepted.
+- `--token-bytes` stays required. Taking it from the file would move the mistake into the trainer's `frombuffer`, where nothing checks it.
+
+## Folder markers
+
+object_store lists `cat/` as `cat`. Asking for each object without an extension would double the requests of some corpora.
+The page's own text has the slash, so S3 and Google markers now cost no request, where each cost one. An empty `cat` is known by the objects under it, which can be pages later.
+
+## Checks
+
+- 183,443 ordinary files from `/usr`, a Python environment and Cargo's registry, all of which 0.2.0 accepts: none is newly refused.
+- Files from the real writers of Megatron, LitData, LMDB, Avro, ArrayRecord and ORC are read or refused as intended. The other signatures are tested on bytes that we wrote ourselves.
+- 11 corpora indexed by 0.2.0 go on by their manifests. The 4 that it read rightly give the same job id when indexed anew.
+- A list costs one request, and a token index one, or three if it is over 64 KiB. A start with a current manifest reads none of them.
+
+## Not covered
+
+Lists above the corpus's folder, the counts of samples in lists, and Energon's exclusions of single samples, which are refused and not applied.
+The last shard of a count with no total cannot be missed.
