@@ -3,6 +3,7 @@
 import gzip
 import json
 import shutil
+import sys
 
 import datasets
 import pyarrow as pa
@@ -140,7 +141,7 @@ def test_rows_are_held_to_their_dataset_card(folder, word, newline):
     [
         "license: mit",
         "configs: [not: {yaml",
-        "configs: [{config_name: a, data_files: a/*}, {config_name: b, data_files: b/*}, {data_files: c.jsonl}]",
+        "configs: [{data_files: a/*}, {config_name: b, data_files: b/*}, {data_files: c.jsonl}]",
         "configs: [{data_files: [{split: en, path: a/*}, {split: dev_Latn, path: b/*}]}]",
         "configs: [{data_files: [{split: test, path: '*/*'}]}]",
         "configs: [{config_name: default, data_files: moved/train.jsonl}]",
@@ -241,6 +242,16 @@ def test_a_job_with_a_gap_goes_on_without_the_flag(up, folder):
     with Cluster(folder, cluster.run, 1) as resumed:
         part = resumed.epoch(1)["w0"]
         assert (part.job, len(part)) == (job, 2)
+
+
+def test_run_resumes_a_job_with_a_gap_without_the_flag(site):
+    write_files(site.folder / "corpus", "a-0-of-3.jsonl a-2-of-3.jsonl")
+    jobs, trainer = set(), [sys.executable, "-c", "import reshuffle; reshuffle.connect().epoch(0)"]
+    for flags in [(GAP,), ()]:
+        (machine,) = site.launch("a", *flags, command=trainer)
+        assert machine.exit_code() == 0
+        jobs.add(json.loads((machine.dir / "run-0/launch.json").read_text())["job"])
+    assert len(jobs) == 1
 
 
 LINE, TAR = b'{"id": 1}\n', tar_of({"a.txt": b"text"})

@@ -1,4 +1,4 @@
-"""Token files are read as their headers, indexes and shapes say, and flags that contradict them are refused."""
+"""Token files are read as their headers, indexes and shapes say, and no flag may contradict those."""
 
 import pickle
 import struct
