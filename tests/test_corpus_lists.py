@@ -246,12 +246,12 @@ def test_a_job_with_a_gap_goes_on_without_the_flag(up, folder):
 
 def test_run_resumes_a_job_with_a_gap_without_the_flag(site):
     write_files(site.folder / "corpus", "a-0-of-3.jsonl a-2-of-3.jsonl")
-    jobs, trainer = set(), [sys.executable, "-c", "import reshuffle; reshuffle.connect().epoch(0)"]
+    jobs, trainer = [], [sys.executable, "-c", "import reshuffle; reshuffle.connect().epoch(0)"]
     for flags in [(GAP,), ()]:
         (machine,) = site.launch("a", *flags, command=trainer)
         assert machine.exit_code() == 0
-        jobs.add(json.loads((machine.dir / "run-0/launch.json").read_text())["job"])
-    assert len(jobs) == 1
+        jobs.append(json.loads((machine.dir / "run-0/launch.json").read_text())["job"])
+    assert jobs[0] == jobs[1]
 
 
 LINE, TAR = b'{"id": 1}\n', tar_of({"a.txt": b"text"})
