@@ -19,6 +19,7 @@ use crate::{
 pub struct Filter {
     patterns: Vec<Pattern>,
     is_a_search: bool,
+    is_lenient: bool,
 }
 
 struct Pattern {
@@ -37,13 +38,26 @@ impl Filter {
             })?;
             Ok(Pattern { pattern: pattern.clone(), globs, has_matched: false.into() })
         });
-        compiled.collect::<Result<_, _>>().map(|patterns| Self { patterns, is_a_search: false })
+        compiled.collect::<Result<_, _>>().map(|patterns| Self {
+            patterns,
+            is_a_search: false,
+            is_lenient: false,
+        })
     }
 
     /// For a listing that only asks whether the globs match anything. It passes over what cannot be read, and hides
     /// nothing until all have matched.
     pub fn into_search(self) -> Self {
-        Self { is_a_search: true, ..self }
+        Self { is_a_search: true, ..self.lenient() }
+    }
+
+    /// For a listing that passes over what cannot be read.
+    pub fn lenient(self) -> Self {
+        Self { is_lenient: true, ..self }
+    }
+
+    pub fn is_lenient(&self) -> bool {
+        self.is_lenient
     }
 
     /// For a listing of all that can be read.
