@@ -62,7 +62,7 @@ impl Filter {
 
     /// For a listing of all that can be read.
     pub fn search_of_everything() -> Self {
-        Self { patterns: Vec::new(), is_a_search: true }
+        Self { patterns: Vec::new(), is_a_search: true, is_lenient: true }
     }
 
     pub fn is_a_search(&self) -> bool {
