@@ -13,6 +13,8 @@ use crate::key::printable;
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
+pub(crate) const PUT_SHARD_BACK: &str = "put it back, or give --allow-missing-shards if the gap is meant";
 pub(crate) const REPLACE_OR_REPACK: &str =
     "replace it with a whole copy, or pack it again with tar's default blocking factor";
 
@@ -26,8 +28,8 @@ pub enum CorpusError {
     Empty { corpus: String },
 
     #[error(
-        "{name} {change} after the corpus was indexed; undo that, or run `reshuffle index {corpus}` with \
-         the job's settings and start a new job"
+        "{name} {change} after the corpus was indexed; {}, or run `reshuffle index {corpus}` with \
+         the job's settings and start a new job", change.remedy()
     )]
     Changed { name: String, change: Change, corpus: String },
 
@@ -110,7 +112,7 @@ impl CorpusError {
             Self::NoCorpus { .. }
                 | Self::Empty { .. }
                 | Self::Changed { .. }
-                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK, .. }
+                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK | PUT_SHARD_BACK, .. }
         )
     }
 
@@ -142,6 +144,16 @@ impl From<CorpusError> for ReadError {
             _ => Recovery::Impossible,
         };
         Self::new(recovery, error.to_string())
+    }
+}
+
+impl Change {
+    /// How a job can go on.
+    pub fn remedy(self) -> &'static str {
+        match self {
+            Self::Added => "undo that, or keep a job that has begun with an --exclude for it",
+            _ => "undo that",
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::records::{self, Listed};
 use crate::{
     CorpusError, Format, IndexStage, Selection,
-    file_kind::{FileKind, Record, extension, file_name, marks, may_hold_many_samples},
+    file_kind::{FileKind, Record, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
     manifest::{Files, Findings},
@@ -24,6 +24,8 @@ use crate::{
 pub struct Listing {
     /// Sorted by path.
     pub files: Vec<File>,
+    /// The files that may describe them. Some may be excluded.
+    pub records: Vec<File>,
     pub listed: Listed,
     /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
     pub unmatched: BTreeSet<String>,
@@ -34,7 +36,7 @@ pub struct Listing {
 }
 
 /// Tells data from the other files, by each one's name alone.
-struct Sieve<'a> {
+pub struct Sieve<'a> {
     selection: &'a Selection,
     exclude: Filter,
     train_on: Filter,
@@ -49,6 +51,12 @@ impl<'a> Sieve<'a> {
         Ok(Self { selection, exclude, train_on, skips_metadata: false, ending: Vec::new() })
     }
 
+    /// For a corpus whose kind is known from its manifest.
+    pub fn for_indexed(selection: &'a Selection, indexed: &Files) -> Result<Self, CorpusError> {
+        let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
+        Ok(Self { skips_metadata, ending, ..Self::new(selection)? })
+    }
+
     fn is_marked(&self, path: &[u8], among_rows: bool) -> bool {
         marks(path, among_rows).any(|mark| !self.train_on.names(mark))
     }
@@ -58,8 +66,24 @@ impl<'a> Sieve<'a> {
         Record::at_or_under(path).is_some() && self.exclude.matches(path)
     }
 
-    fn is_data(&self, file: &File) -> bool {
-        !self.is_excluded(&file.path) && !self.is_marked(&file.path, self.skips_metadata)
+    pub fn excludes(&self, path: &[u8]) -> bool {
+        self.exclude.matches(path)
+    }
+
+    /// Of a file that the listing has let through.
+    pub fn is_data(&self, file: &File) -> bool {
+        let path = &file.path[..];
+        !self.is_excluded(path)
+            && !self.is_marked(path, self.skips_metadata)
+            && !is_folder_marker(path)
+            && !self.is_token_index(path)
+    }
+
+    /// `.ds.index` is where datatrove notes the ends of documents.
+    fn is_token_index(&self, path: &[u8]) -> bool {
+        self.selection.format == Format::Tokens
+            && (matches!(Record::of(path), Some((Record::TokenIndex, _))) || path.ends_with(b".ds.index"))
+            && !self.train_on.matches(path)
     }
 
     /// Whether a file that is marked as no data looks like the data, and no reader of its format would pass over it.
@@ -82,27 +106,19 @@ impl<'a> Sieve<'a> {
             && !marks(path, true).any(is_known)
     }
 
-    fn is_record(&self, file: &File) -> bool {
-        self.skips_metadata && Record::of(&file.path).is_some()
-    }
-
     /// Zero for a file that has no bearing on the samples, or on whether the corpus is refused.
     fn fingerprint(&self, file: &File) -> u128 {
-        if self.is_data(file) || self.is_record(file) || self.is_in_doubt(file) {
-            file.fingerprint()
-        } else {
-            0
-        }
+        if self.is_data(file) || is_record(file) || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
     }
 
     /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
     fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
         let applies = self.ending == b"parquet";
         match applies.then(|| source.table_above()).transpose()?.flatten() {
-            Some((log, table)) if !self.selection.exclude.contains(log.name()) => {
+            Some((log, table)) if log.name().is_none_or(|name| !self.selection.exclude.contains(name)) => {
                 Err(records::is_a_table(log, table))
             }
-            above => Ok(above.map(|(log, _)| log.name())),
+            above => Ok(above.and_then(|(log, _)| log.name())),
         }
     }
 
@@ -144,16 +160,19 @@ impl Survey {
     /// Refuses nothing that a [`Listing`] would, since the manifest has settled which files count.
     pub fn of(
         source: &dyn Source,
+        selection: &Selection,
         indexed: &Files,
         is_own: impl Fn(&File) -> bool,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let sieve = Sieve { skips_metadata: indexed.skips_metadata, ..Sieve::new(&indexed.selection)? };
+        let sieve = Sieve::for_indexed(selection, indexed)?;
+        // A file that is being added may vanish, or be a broken link. One of the manifest's is then missed.
+        let sieve = Sieve { exclude: sieve.exclude.lenient(), ..sieve };
         let mut own = sieve.list_sorted(source, meter)?;
         let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
         if !new.is_empty() {
             // The corpus's own records may leave them out, as those of an earlier save.
-            match Listing::among(own.clone(), Sieve::new(&indexed.selection)?, source, meter) {
+            match Listing::among(own.clone(), Sieve::new(selection)?, source, meter) {
                 Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) => {}
@@ -170,9 +189,7 @@ pub fn is_unchanged(
     indexed: &Files,
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
-    let (skips_metadata, ending) = (indexed.skips_metadata, indexed.findings.ending.clone());
-    let (sieve, sum) =
-        (Sieve { skips_metadata, ending, ..Sieve::new(&indexed.selection)? }, Mutex::new(0u128));
+    let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
     let is_in_question = AtomicBool::new(false);
     sieve.list(source, meter, &|file| {
@@ -213,6 +230,7 @@ impl Listing {
         let log_above = sieve.refuse_table_above(source)?;
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
+        let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {
@@ -221,10 +239,10 @@ impl Listing {
         }
         refuse_lone_sample(source, &files, selection.format)?;
         let (mut listed, mut notices) = (Listed::default(), Vec::new());
-        let passed_over = others.iter().filter(|file| !sieve.is_excluded(&file.path));
+        let passed_over =
+            others.iter().filter(|file| !sieve.is_excluded(&file.path) && !is_folder_marker(&file.path));
         if let Some(example) = example.filter(|_| sieve.skips_metadata) {
-            let found = Vec::from_iter(others.iter().chain(&files).filter(|it| sieve.is_record(it)).cloned());
-            let records = records::Records { source, found, exclude: &sieve.exclude, meter };
+            let records = records::Records { source, found: &found, exclude: &sieve.exclude, meter };
             records.refuse_tables(&files)?;
             refuse_mixture(source, &files, &example, selection.format)?;
             if let Some(name) = names(others.iter().filter(|file| sieve.is_in_doubt(file))) {
@@ -256,8 +274,20 @@ impl Listing {
         let unmatched =
             sieve.exclude.unmatched().filter(|&glob| Some(glob) != log_above).map(String::from).collect();
         let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
-        Ok(Self { files, listed, unmatched, skips_metadata: sieve.skips_metadata, fingerprint, findings })
+        Ok(Self {
+            files,
+            records: found,
+            listed,
+            unmatched,
+            skips_metadata: sieve.skips_metadata,
+            fingerprint,
+            findings,
+        })
     }
+}
+
+fn is_record(file: &File) -> bool {
+    Record::of(&file.path).is_some()
 }
 
 /// Names the first file and counts the others. None if there is no file.

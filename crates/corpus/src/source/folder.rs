@@ -9,11 +9,12 @@ use std::{
         fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rayon::prelude::*;
 
-use super::interface::{File, Source, Stamp};
+use super::interface::{Companion, File, Source, Stamp};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
@@ -119,9 +120,7 @@ impl Folder {
                     // What is excluded is looked into only for a record, and may be unreadable.
                     let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
                     match self.walk(path, &above, filter, found) {
-                        Err(error) if (is_excluded || filter.is_a_search()) && !error.is_transient() => {
-                            Ok(())
-                        }
+                        Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
                         walked => walked,
                     }
                 })?;
@@ -160,6 +159,22 @@ impl Source for Folder {
         }))
     }
 
+    fn is_a_whole_folder(&self) -> bool {
+        self.only.is_none()
+    }
+
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
+        let full_path = self.full_path(path);
+        let file = match fs::metadata(&full_path).map_err(|cause| CorpusError::reading(&full_path, cause)) {
+            Ok(metadata) => File { path: path.into(), stamp: stamp(&metadata) },
+            Err(error) if error.is_transient() => return Err(error),
+            Err(_) => return Ok(None),
+        };
+        let source =
+            Self { location: self.location.clone(), root: self.root.clone(), only: Some(path.into()) };
+        Ok(Some((Box::new(source), file)))
+    }
+
     /// Compares the size but not the times, so that each sender may have its own copy of the corpus.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
         if self.only.as_ref().is_some_and(|only| *only != file.path) {
@@ -182,6 +197,13 @@ impl Source for Folder {
             // Afterwards, since a write in place may come at any time.
             Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
         }
+    }
+
+    /// The change time, since a copy or a move may keep the time of modification.
+    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError> {
+        let path = self.full_path(path);
+        let metadata = fs::metadata(&path).map_err(|cause| CorpusError::reading(&path, cause))?;
+        Ok(UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32))
     }
 
     fn name(&self, path: &[u8]) -> String {

@@ -1,6 +1,6 @@
 //! What every kind of storage offers.
 
-use std::ops::Range;
+use std::{ops::Range, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,15 @@ impl File {
     }
 }
 
+/// What a call does while a store throttles it, or is down.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Patience {
+    /// Blocks until the store is back.
+    Waits,
+    /// Fails within half a minute, so that a node can say what its job waits for, and call again.
+    Reports,
+}
+
 pub trait Source: Send + Sync {
     fn location(&self) -> &Location;
 
@@ -48,9 +57,18 @@ pub trait Source: Send + Sync {
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
 
+    /// False if the corpus names its files, so that a listing gives none beside them.
+    fn is_a_whole_folder(&self) -> bool;
+
+    /// A file beside those that the corpus names, and a source that reads it. `None` if this user sees none.
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError>;
+
     /// Fills all of `into`, or says how the file has changed. Returns whether the bytes are known to be of the
     /// version that was listed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError>;
+
+    /// When the file came here or last changed, by the storage's clock.
+    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError>;
 
     /// The file's full path or URL, for a message.
     fn name(&self, path: &[u8]) -> String;
@@ -77,6 +95,8 @@ pub trait RemoteSource {
     /// Starts to read these parts side by side, and calls `done` on any thread. A part that could not be found fails in its turn.
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
 }
+
+pub type Companion = (Box<dyn Source>, File);
 
 pub type Part = (File, Range<u64>);
 

@@ -1,10 +1,17 @@
 //! A corpus in an object store or on a web server, through `object_store`.
 
 mod client;
+mod create_only;
 mod failure;
-
+mod login;
+mod lone_object;
+mod markers;
+mod raw_pages;
+mod redact;
 mod requests;
+mod retry;
 mod source;
-mod truncation;
+mod throttle;
 
+pub use lone_object::LoneObject;
 pub use source::Objects;
