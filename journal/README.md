@@ -77,6 +77,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
 - [Settings that select samples](settings-that-select-samples.md): why `--exclude` belongs to the job
+- [What a corpus says of itself](what-a-corpus-says-of-itself.md): lists, shard numbers, token headers, and files that are no sample
+- [Shards whose schemas differ](shards-whose-schemas-differ.md): empty columns, stored indexes and padding
 - [A job pinned to its manifest](a-job-pinned-to-its-manifest.md): new files, other flags, and the end of `--corpus-rules`
 - [Waiting out a store's throttling](waiting-out-throttling.md): where `Retry-After` is obeyed
 - [Credentials that are renewed](credentials-that-are-renewed.md): which libraries, and what they cost
@@ -85,6 +87,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Python and the frameworks
 
+- [The position is committed, and never inferred](the-position-is-committed.md), with [where each old test of loops went](the-tests-of-loops.md)
 - [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart
 - [A map-style dataset](a-map-style-dataset.md): ranks, tails and resuming
 - [Catching a second division, and a second pass](catching-a-second-division.md): mistakes that raise
@@ -125,6 +128,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ### Trainers
 
+- [Frameworks commit at their step](frameworks-commit-at-their-step.md)
 - [A saved position counted batches that had not reached the weights](bug-position-counted-batches-handed-out.md)
 - [A position stood still, and a peek used up a short rest](bug-position-at-its-edges.md)
 - [A resume cost an epoch if the last batches had taken no step](bug-a-resume-cost-an-epoch.md)

@@ -10,7 +10,9 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
+use reshuffle_corpus::{
+    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience, Waiver,
+};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 

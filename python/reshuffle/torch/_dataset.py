@@ -12,20 +12,21 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Slice
-from reshuffle.torch import _state
-from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle import Error, Progress, Slice, Worker
+from reshuffle._position import Saved
+from reshuffle.torch import _counts, _state, _survivors
+from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._loader import current_iterator, is_accelerates_own_count, stateful_fetch
+from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._state import Division
-from reshuffle.torch._steps import count_steps
 
 T = TypeVar("T")
+A = TypeVar("A")
 
 log = logging.getLogger("reshuffle")
 
@@ -44,14 +45,6 @@ class Cursor(NamedTuple):
     @property
     def has_epoch(self) -> bool:
         return self.lease != 0
-
-
-class LastRead(NamedTuple):
-    """By a loader, in this process. If reads are not checked, it may be anyone's."""
-
-    place: object
-    """Names the epoch and the start."""
-    fetcher: "weakref.ref[Any] | None"
 
 
 class Dataset(WorkerDataset[T]):
@@ -77,6 +70,7 @@ class Dataset(WorkerDataset[T]):
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
         check_reads: Raises `DividedTwice` if a sampler or a framework divides the dataset again, and
             `EpochRepeated` on a second pass with no new `set_epoch`. Turn it off if you mean to do either.
+            `state_dict` still refuses a count of samples that were read out of order.
     """
 
     def __init__(
@@ -107,21 +101,31 @@ class Dataset(WorkerDataset[T]):
         self._elastic = elastic
         self._early_start = early_start
         self._cursor = Shared(Cursor(0, 0, 0))
-        self._checks = ReadChecks() if check_reads else None
+        self._checks = ReadChecks(is_on=check_reads)
         self._trainer_pid = os.getpid()
         self._slice: Slice | None = None
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
-        self._steps_at_resume: int | None = None
-        self._last_read: LastRead | None = None
+        # The epoch and the start at which this process last read.
+        self._last_read: object = None
+        self._was_read_as_a_batch = False
+        # The generation in which the length was last asked for.
+        self._measured_at = 0
         # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
         self._asked_epoch: int | None = None
+        self._is_beginning = False
+        # The state that an `EpochLoader` has loaded, until its epoch is set.
+        self._loader_resumes: Saved | None = None
+        # Whether this epoch was resumed from a count that other ranks may not share.
+        self._may_differ = False
+        self._epoch_with_members: int | None = None
         self._accelerate_count: int | None = None
         self._group = group
         if elastic:
             waits_for_members[id(self)] = self
         self._learn_ranks(group)
+        weakref.finalize(self, self._checks.report_last_epoch, os.getpid())
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
         """Waits until every machine holds its slice of this epoch. Every rank calls it before iterating.
@@ -137,27 +141,33 @@ class Dataset(WorkerDataset[T]):
             self._follow_accelerate(epoch)
         else:
             self._set_epoch(epoch, members)
-            self._asked_epoch = epoch
+            self._asked_epoch = None if self._is_beginning else epoch
 
     def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
         self._part_from_other_ranks()
-        if self._checks:
-            self._checks.follow_steps()
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        suspicion = self._checks.check_finished_epoch() if self._checks else None
+        suspicion = self._checks.check_finished_epoch()
+        late = self._latecomer(epoch, saved) if members is None else None
         if members is None and self._elastic:
-            members = ranks.by_worker or self._lone_survivor(epoch, saved)
+            members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
         if members is not None:
-            members = sorted(members)
+            members, self._epoch_with_members = sorted(members), None if late else epoch
             ranks.check_membership(epoch, members)
         checkpoint, state = self._resume_point(saved, epoch, members)
         if self._elastic and ranks.by_worker:
-            start = state["start"] if state and self._tail != "uneven" else 0
-            check_ranks_agree((epoch, checkpoint, start), self._group)
+            is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
+            check_ranks_agree((epoch, checkpoint, state["start"] if state and is_common else 0), self._group)
+        ranks.check_equal(self._tail)
         worker = self._worker()
         watch = MembershipWatch(worker, ranks, is_named=members is not None)
+
+        def on_wait(progress: Progress) -> None:
+            watch(progress)
+            if late:
+                late.check_wait(progress, self._timeout)
+
         part = worker.epoch(
             epoch,
             self._timeout,
@@ -166,27 +176,42 @@ class Dataset(WorkerDataset[T]):
             early_start=self._early_start,
             first_position=int(state["start"]) * ranks.local_ranks if state else 0,
             progress=ranks.local_rank == 0,
-            on_wait=watch,
+            on_wait=on_wait,
         )
         ranks.check_membership(epoch, part.members)
+        if late:
+            late.check_slice(part)
+        _survivors.note_slice(self._socket, part)
 
-        start = _state.start_in(state, self._division(part)) if state else 0
+        start = self._start_in(state, part)
+        self._loader_resumes = None
         self._loaded_state, self._resumed_from = None, saved
-        self._steps_at_resume = count_steps() if saved else None
         self._report_tail(part)
         self._slice = part
         self._start_at(part, start)
         if suspicion and suspicion.is_confirmed(self._group):
             raise only_a_share(suspicion.ranks)
 
-    def _lone_survivor(self, epoch: int, saved: _state.State | None) -> list[str] | None:
-        """This worker, if it is to resume by itself an epoch that may have been divided among more.
+    def _latecomer(self, epoch: int, saved: _state.State | None) -> _survivors.Latecomer | None:
+        """None unless the epoch has begun, and nothing says who else trains on it."""
+        state, loaders = saved or self._loaded_state or {}, self._loader_resumes
+        is_told = self._ranks.by_worker or epoch == self._epoch_with_members
+        if is_told or not (self._elastic or state or loaders) or (self._cursor.get().has_epoch and not saved):
+            return None
+        if (job := self._job_in_time()).epoch != epoch:
+            return None
+        had_group = len(state.get("local_ranks", ())) > 1 or bool(loaders and loaders.had_group)
+        return _survivors.Latecomer(
+            is_elastic=self._elastic,
+            resumes=bool(state or loaders),
+            had_group=had_group and self._needs_group,
+            is_only_member=self._is_only_member(job),
+            trained_with=_survivors.training_members(self._socket, job),
+        )
 
-        Any other epoch gets the job's members unasked, and a request that names none outlasts their change.
-        """
-        is_resuming = saved or not self._cursor.get().has_epoch
-        job = self._job_if_alone() if is_resuming else None
-        return job.members if job and job.epoch == epoch else None
+    def _start_in(self, state: _state.State | None, part: Slice) -> int:
+        self._may_differ = bool(state and _state.is_by_rank(state))
+        return _state.start_in(state, self._division(part), self._rank_name(part.worker)) if state else 0
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
@@ -226,24 +251,30 @@ class Dataset(WorkerDataset[T]):
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
-        if self._checks:
-            self._checks.check_length()
+        self._checks.check_length()
+        self._measured_at = self._generation
         if not self._cursor.get().has_epoch and self._tail != "uneven":
             return self._whole_length()
         part, start = self._current()
         return max(0, len(self._positions(part)) - start)
 
     def __getitem__(self, index: int) -> T:
+        self._was_read_as_a_batch = False
         return self._read([index])[0]
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
         # Call a subclass's own __getitem__, which DataLoader would bypass since it prefers this method.
-        if type(self).__getitem__ is not Dataset.__getitem__:
-            return [self[index] for index in indices]
-        return self._read(indices)
+        is_overridden = type(self).__getitem__ is not Dataset.__getitem__
+        items = [self[index] for index in indices] if is_overridden else self._read(indices)
+        self._was_read_as_a_batch = True
+        return items
 
     def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
-        """Where this rank stands. Under "drop" and "pad", one rank's state serves for all.
+        """Where training stands. Call it on all ranks at once, and any rank's state serves for all.
+
+        The ranks compare their counts, for which a call may wait some seconds. On one rank alone, a whole
+        number of the DataLoader's batches says that every rank has taken as many. Any other count then gives
+        a state that only this rank can load.
 
         Its "resume_at" is the first epoch with anything left to read. Asking again for one that is over
         would fetch a slice for nobody.
@@ -263,13 +294,17 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        if consumed is None and self._is_asked_by_an_earlier_pass(part, start):
-            consumed = 0
-        length = len(self._positions(part))
-        if self._checks and consumed:
+        division, length = self._division(part), len(self._positions(part))
+        if consumed is None:
+            return _state.saved(division, start, 0 if self._is_unread(part, start) else None, length)
+        if consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
-        dropped = self._checks.dropped_samples(length - start) if self._checks and consumed else 0
-        return _state.saved(self._division(part), start, consumed, length, dropped)
+        if not (self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()):
+            return _state.saved(division, start, consumed, length)
+        is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
+        rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
+        own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
+        return _counts.state_of_group(division, own, self._group)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -290,7 +325,7 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
-            self._start_at(part, _state.start_in(state, self._division(part)))
+            self._start_at(part, self._start_in(state, part))
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
@@ -319,15 +354,31 @@ class Dataset(WorkerDataset[T]):
         epoch, self._asked_epoch = self._asked_epoch, None
         return epoch
 
-    def _begin(self, epoch: int, state: _state.State | None) -> Callable[[int], dict[str, Any]]:
-        """Sets the epoch for an `EpochLoader`. Returns what gives its state after a number of samples."""
+    def _begin(self, epoch: int, state: _state.State | None, is_own: bool) -> dict[str, Any]:
+        """Sets the epoch for an `EpochLoader`, and returns the state before its first sample."""
         if state:
-            self._loaded_state = _state.loaded(state)
-        self.set_epoch(epoch)
-        self._asked_epoch = self._resumed_from = None
+            own = _state.for_ranks(state, {self._rank_name(): state["trained"]}) if is_own else state
+            self._loaded_state = _state.loaded(own)
+        self._is_beginning = True
+        try:
+            self.set_epoch(epoch)
+        finally:
+            self._is_beginning = False
+        self._resumed_from = None
         part, start = self._current()
-        division, length = self._division(part), len(self._positions(part))
-        return lambda consumed: _state.saved(division, start, consumed, length)
+        return _state.saved(self._division(part), start, 0, len(self._positions(part)))
+
+    def _rank_name(self, worker: str | None = None) -> str:
+        """Names this rank by the samples that it gets, which its number in a process group does not fix."""
+        return f"{worker or self._await(Worker.name)}/{self._ranks.local_rank}"
+
+    def _from_all_ranks(self, own: A) -> list[A] | None:
+        """Every rank's `own`, in a collective call. None if there is no process group to ask."""
+        if not (self._ranks.by_worker and has_process_group()):
+            return None
+        everyone = [own] * dist.get_world_size(self._group)
+        dist.all_gather_object(everyone, own, self._group)
+        return everyone
 
     def _follow_accelerate(self, count: int) -> None:
         """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
@@ -339,32 +390,35 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(self.part.epoch + 1, None)
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
-        """The state that was loaded for this epoch. It holds until more than a peek has been read."""
+        """The state that was loaded for this epoch. It holds until another epoch or state is given."""
         if state := self._loaded_state:
             _state.check_job(state, self._await_job().id)
-        elif state is None and self._resumed_from and self._checks:
-            has_stepped = count_steps() != self._steps_at_resume
-            if not self._checks.has_been_read(self._generation, has_stepped=has_stepped):
-                state = self._resumed_from
+        elif state is None:
+            state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
 
-    def _is_asked_by_an_earlier_pass(self, part: Slice, start: int) -> bool:
-        """Whether a StatefulDataLoader is about to save a count that is of the epoch before."""
-        last = self._last_read
-        if last is None or last.place == (part.epoch, part.checkpoint, start):
+    def _is_unread(self, part: Slice, start: int) -> bool:
+        """Whether this process has read an earlier epoch, and nothing of this one.
+
+        A StatefulDataLoader still has that epoch's count then, which the dataset's state must overrule.
+        """
+        last, place = self._last_read, (part.epoch, part.checkpoint, start)
+        if last is None or torch.utils.data.get_worker_info():
             return False
-        fetcher = getattr(current_iterator(), "_dataset_fetcher", None)
-        return fetcher is not None and (
-            last.fetcher() is fetcher if last.fetcher else fetcher.dataset is self
-        )
+        is_unread = last != place and not self._checks.is_read_in_batches(self._generation)
+        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
+        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
+        self._checks.check_loaders_count(place, is_overruled=is_unread)
+        return is_unread
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
-        if self._checks:
-            ranks, length = self._ranks, len(self._positions(part)) - start
-            counts = ranks.total(len(part.members)), ranks.local_ranks
-            turn = Turn(self._generation, part.epoch, length, counts, self._group, bool(ranks.by_worker))
-            self._checks.start(turn)
+        ranks, length = self._ranks, len(self._positions(part)) - start
+        counts = ranks.total(len(part.members)), ranks.local_ranks
+        group = self._group, bool(ranks.by_worker)
+        self._checks.start(
+            Turn(self._generation, part.epoch, length, counts, *group, part.lease, ranks.local_rank)
+        )
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 
@@ -385,21 +439,17 @@ class Dataset(WorkerDataset[T]):
         return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
 
     def _read(self, indices: Sequence[int]) -> list[T]:
-        fetch = self._checks.current_fetch() if self._checks else stateful_fetch()
+        fetch = self._checks.current_fetch()
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
-        if self._checks:
-            self._checks.check_division(fetch, indices)
+        self._checks.check_division(fetch, indices)
         part, start = self._current()
         place = part.epoch, part.checkpoint, start
-        if self._checks:
-            self._checks.check_one_epoch(fetch, place)
-        if fetch or not self._checks:
-            self._last_read = LastRead(place, fetch and weakref.ref(fetch.fetcher))
+        self._checks.check_one_epoch(fetch, place)
+        self._last_read = place
         own, keys = self._positions(part), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
-        if self._checks:
-            self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
+        self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
         items = [self._checked_item(keys[position], part[position]) for position in positions]
@@ -424,7 +474,7 @@ class Dataset(WorkerDataset[T]):
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _report_tail(self, part: Slice) -> None:
-        """Logs what this rank drops or repeats, and warns if that is more than one sample."""
+        """Logs what this rank drops or repeats."""
         own = self._positions(part)
         if len(own) and not len(part):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
@@ -432,9 +482,3 @@ class Dataset(WorkerDataset[T]):
             log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)
         if repeated := len(own.repeated()):
             log.info("epoch %d: this rank repeats %d samples as padding", part.epoch, repeated)
-        if max(dropped, repeated) > 1:
-            warnings.warn(
-                f"machines have equal slices but unequal numbers of ranks, so tail={self._tail!r} makes this "
-                f"rank {self._tail} {max(dropped, repeated)} samples an epoch; give each the same number",
-                stacklevel=3,
-            )

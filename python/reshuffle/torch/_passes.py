@@ -9,9 +9,9 @@ import operator
 from collections.abc import Sequence, Sized
 from typing import Any
 
+from reshuffle._course import PEEK_BATCHES
 from reshuffle.torch._loader import Loader
 
-PEEK_BATCHES = 3
 # So many shuffled indices are all even, or all odd, by chance once in 10^14 passes.
 STRIDE_SAMPLES = 48
 # How many of its lowest indices stand for a pass, when ranks compare theirs.
@@ -19,15 +19,13 @@ LOWEST_INDICES = 32
 # How many of its first indices stand for its order.
 FIRST_INDICES = 4
 # How many short passes may precede training, as for a normalisation's statistics.
-SHORT_PASSES = 3
-# How many of those may come from one place in the program, with gradients on but no backward pass.
-IDLE_PASSES = 2
+SHORT_PASSES = 1
 # What part of the samples a dataset may replace unread, as known to be bad, and still be in order.
 REPLACED_FRACTION = 0.1
 
 
 def is_repeat(earlier_passes: int, earlier_read: int, length: int) -> bool:
-    """Whether one more pass repeats an epoch, if it is not known which were trained on. Peeks don't count."""
+    """Whether one more pass repeats an epoch. Peeks don't count."""
     return earlier_passes > SHORT_PASSES or 2 * earlier_read > length
 
 
@@ -38,9 +36,8 @@ class Pass:
         self.length = length
         self.generation = generation
         self.processes = processes
-        self.earlier: tuple[int, int, int] | None = None
-        """The epoch's earlier passes, those with a step, and their samples. None while this may be a peek."""
-        self.steps_at_start = 0
+        self.earlier: tuple[int, int] | None = None
+        """The epoch's earlier passes, and their samples. None while this may be a peek."""
         self.samples = 0
         self.batch_size = 1
         self._has_gone_back = False
@@ -85,6 +82,8 @@ class DirectPass(Pass):
         self._times_read = bytearray(length)
         self._samples_read_again = 0
         self._last_read: int | None = None
+        # The reads since the last whole round, such as one for the samples' lengths.
+        self._in_round, self._round_samples = bytearray(length), 0
 
     def add(self, indices: Sequence[int], _request: object) -> None:
         for index in indices:
@@ -95,6 +94,10 @@ class DirectPass(Pass):
                 self._add_index(index)
             self._samples_read_again += times == 1
             self._times_read[index] = min(times + 1, 2)
+            self._round_samples += not self._in_round[index]
+            self._in_round[index] = 1
+            if self._round_samples == self.length:
+                self._in_round, self._round_samples = bytearray(self.length), 0
 
     def samples_trained_on(self) -> int:
         """0 for a peek, which is half of the samples or fewer."""
@@ -106,17 +109,37 @@ class DirectPass(Pass):
 
     def may_be_a_share(self) -> bool:
         """Whether these reads, if no more follow, could be one rank's share of the dataset."""
-        return not self.may_be_a_peek()
+        return self.samples > 4 * PEEK_BATCHES
 
-    def may_be_a_peek(self) -> bool:
-        """Whether the reads are so few, even if they are all of a short epoch."""
-        return self.samples <= 4 * PEEK_BATCHES
+    def has_just_read_a_share(self, ranks: int, before: int) -> int:
+        """How much of one rank's share the reads have come to since there were `before`, or 0.
+
+        That is all of it, or in a long one also three quarters, since the loop may drop a last batch.
+        """
+        share = self.length // ranks
+        points = (3 * share // 4, share) if share >= 3 * LOWEST_INDICES else (share,)
+        return next((it for it in points if before < it <= self.samples and self.may_be_a_share()), 0)
+
+    def is_share_of(self, rank: int, ranks: int) -> bool:
+        """Whether the reads are that rank's by a stride or by blocks. A first block could be a whole pass."""
+        if self._has_gone_back:
+            return False
+        is_block = self._stride == 1 and not self.is_scattered()
+        starts_there = rank > 0 and abs(self.first_indices[0] - rank * self.length / ranks) <= rank
+        return self._stride == ranks or (is_block and starts_there)
+
+    def belies(self, consumed: int, generation: int) -> bool:
+        """Whether so many samples have been read, but not the first so many."""
+        has_read_as_many = generation == self.generation and consumed <= self._round_samples
+        return has_read_as_many and 0 in self._in_round[:consumed]
 
 
 class Asked:
     """The indices that a loader has asked for, and whether those were read. A wrapper may map them anew."""
 
     def __init__(self) -> None:
+        self.has_gaps = False
+        """Whether a batch has passed over samples, as one from a bucket or a filter does."""
         self._is_ascending = True
         self._last = -1
         self._requests = self._indices = self._missed = 0
@@ -131,6 +154,7 @@ class Asked:
         for index in indices:
             self._is_ascending &= index > self._last
             self._last = index
+        self.has_gaps |= bool(indices) and max(indices) - min(indices) >= len(indices)
         self._requests += 1
         self._indices += len(indices)
         self._missed += len(self._unread)
@@ -176,7 +200,7 @@ class LoaderPass(Pass):
 
     def is_shuffled(self) -> bool:
         """Not if the loader asks in order, and the dataset only reads others besides, as for mixup."""
-        return self._has_gone_back and not self._asked.is_read_in_order()
+        return self._asked.has_gaps or (self._has_gone_back and not self._asked.is_read_in_order())
 
     def samples_trained_on(self) -> int:
         """0 for a peek. Half of the epoch for what could equally be a peek or a whole pass."""
@@ -222,10 +246,6 @@ class LoaderPass(Pass):
         """
         is_judged = self.loader.planned_batches is not None and self.is_scattered()
         return not is_judged and not self._is_peek(self._batches())
-
-    def may_be_a_peek(self) -> bool:
-        """Whether the reads are so few, even if they are all of a short epoch."""
-        return self._taken(self._batches()) <= PEEK_BATCHES
 
     def _taken(self, batches: int) -> int:
         """The fewest batches that the trainer has taken when this process has begun so many."""

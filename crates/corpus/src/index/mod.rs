@@ -12,8 +12,10 @@ mod other_flags;
 mod ranking;
 mod records;
 mod recover;
+mod schemas;
 mod synthetic;
 mod validation;
+mod vetting;
 
 use std::{
     fs,
@@ -46,6 +48,9 @@ pub fn index(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let manifest = open_or_make(location, manifest_path, options, progress)?;
+    if let Origin::Files(files) = manifest.origin() {
+        options.raise(files.findings.doubt.as_ref())?;
+    }
     manifest.warn_of_what_it_leaves_out();
     Ok(manifest)
 }

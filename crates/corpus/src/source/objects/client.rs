@@ -24,9 +24,9 @@ use tokio::runtime::{Builder, Runtime};
 use super::{
     create_only::CreateOnly,
     login::{AmazonLogin, GoogleLogin, Login},
+    raw_pages::RawPages,
     redact::without_values,
     throttle::Throttled,
-    truncation::Truncation,
 };
 use crate::{ObjectUrl, object_url::Store};
 
@@ -54,7 +54,7 @@ pub struct Client {
     pub objects: Arc<dyn ObjectStore>,
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
-    pub truncation: Truncation,
+    pub raw_pages: RawPages,
     /// Absent if the credentials are fixed, or are left to object_store.
     pub login: Option<Arc<dyn Login>>,
 }
@@ -62,11 +62,11 @@ pub struct Client {
 impl Client {
     fn of_cloud(
         store: impl ObjectStore + PaginatedListStore,
-        truncation: Truncation,
+        raw_pages: RawPages,
         login: Option<Arc<dyn Login>>,
     ) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store), truncation, login }
+        Self { objects: store.clone(), pages: Some(store), raw_pages, login }
     }
 }
 
@@ -81,7 +81,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         base: 3.0,
     };
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
-    let truncation = Truncation::default();
+    let raw_pages = RawPages::default();
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -92,10 +92,10 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_amazon_login(builder)?;
             builder
-                .with_http_connector(Throttled(truncation.clone()))
+                .with_http_connector(Throttled(raw_pages.clone()))
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation, login))
+                .map(|store| Client::of_cloud(store, raw_pages, login))
         }
         Store::Google => {
             let (settings, options) = settings("GOOGLE_", |key| *key == GoogleConfigKey::BaseUrl, options)?;
@@ -104,10 +104,10 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_google_login(builder);
             builder
-                .with_http_connector(Throttled(truncation.clone()))
+                .with_http_connector(Throttled(raw_pages.clone()))
                 .with_bucket_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation, login))
+                .map(|store| Client::of_cloud(store, raw_pages, login))
         }
         Store::Azure => {
             let (settings, options) = settings("AZURE_", |key| *key == AzureConfigKey::Endpoint, options)?;
@@ -118,7 +118,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 .with_http_connector(Throttled(ReqwestConnector::default()))
                 .with_container_name(&url.bucket)
                 .build()
-                .map(|store| Client::of_cloud(store, truncation, None))
+                .map(|store| Client::of_cloud(store, raw_pages, None))
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
@@ -127,7 +127,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             builder
                 .with_http_connector(Throttled(CreateOnly(ReqwestConnector::default())))
                 .build()
-                .map(|store| Client { objects: Arc::new(store), pages: None, truncation, login: None })
+                .map(|store| Client { objects: Arc::new(store), pages: None, raw_pages, login: None })
         }
     };
     client.map_err(|error| without_values(&error))

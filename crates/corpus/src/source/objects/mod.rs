@@ -5,12 +5,13 @@ mod create_only;
 mod failure;
 mod login;
 mod lone_object;
+mod markers;
+mod raw_pages;
 mod redact;
 mod requests;
 mod retry;
 mod source;
 mod throttle;
-mod truncation;
 
 pub use lone_object::LoneObject;
 pub use source::Objects;

@@ -12,16 +12,17 @@ use object_store::{
 use super::{
     client::{self, Client, block_on},
     failure::{Failure, settings_remedy},
+    markers::{self, Listed, ParentFinder},
     requests::RequestLimiter,
     retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE, Retrier},
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
-    file_kind::Record,
+    file_kind::{Record, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{File, Part, Patience, Reads, RemoteSource, Source, Stamp},
+    source::interface::{Companion, File, Part, Patience, Reads, RemoteSource, Source, Stamp},
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -87,23 +88,29 @@ impl Objects {
     }
 
     /// `None` for what is not a file of the corpus.
-    async fn describe(&self, listed: ObjectMeta, filter: &Filter) -> Result<Option<File>, CorpusError> {
+    async fn describe(&self, listed: Listed, filter: &Filter) -> Result<Option<File>, CorpusError> {
+        let Listed { meta: listed, has_children } = listed;
         let path = listed.location.as_ref().strip_prefix(&self.root).unwrap_or_default().as_bytes();
-        if path.is_empty() || filter.hides(path) {
+        if path.is_empty()
+            || filter.hides(path)
+            || (listed.size == 0 && (has_children || is_folder_marker(path)))
+        {
             return Ok(None);
         }
-        if listed.size > 0 && listed.e_tag.is_some() && !self.store.is_web() {
+        if listed.size > 0 && listed.e_tag.is_some() && !has_children && !self.store.is_web() {
             return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
         }
-        // Some stores list no ETags, and WebDAV may list others than it serves. And the marker "folder/" that consoles create is listed as an empty
-        // object "folder"; only asking for it tells it from a real one.
+        // Some stores list no ETags, and WebDAV may list others than it serves. And what is listed as `cat` may be
+        // a folder's marker, which a request for that name shows.
         Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
     }
 
     pub(super) async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
         let object = self.object(path)?;
-        match self.retrier.ask(|| self.client.objects.head(&object)).await {
-            Ok(meta) => Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
+        let options = GetOptions { head: true, ..Default::default() };
+        match self.retrier.ask(|| self.client.objects.get_opts(&object, options.clone())).await {
+            Ok(reply) if markers::are_of_a_folder(&reply.attributes) => Ok(None),
+            Ok(reply) => Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta) })),
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
         }
@@ -111,7 +118,7 @@ impl Objects {
 
     async fn report(
         &self,
-        listed: Vec<ObjectMeta>,
+        listed: Vec<Listed>,
         filter: &Filter,
         found: Found<'_>,
     ) -> Result<(), CorpusError> {
@@ -131,12 +138,15 @@ impl Objects {
     ) -> Result<(), CorpusError> {
         let (prefix, mut options) =
             (Some(&self.root[..]).filter(|root| !root.is_empty()), PaginatedListOptions::default());
+        let mut parents = ParentFinder::default();
         loop {
             let page = self.retrier.ask(|| pages.list_paginated(prefix, options.clone())).await;
             let page = page.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
-            self.report(page.result.objects, filter, found).await?;
             options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none() && self.client.truncation.is_last_page_cut() {
+            let (mut objects, raw) = (page.result.objects, self.client.raw_pages.take_last());
+            raw.drop_folders(&mut objects);
+            self.report(parents.add(objects, options.page_token.is_none()), filter, found).await?;
+            if options.page_token.is_none() && raw.is_truncated {
                 return Err(CorpusError::unusable(
                     self.location.to_string(),
                     "cannot be listed to its end, since the store lacks ListObjectsV2",
@@ -166,7 +176,7 @@ impl Objects {
                 .ask(|| self.client.objects.list_with_delimiter(Some(&folder)))
                 .await
                 .map_err(failed)?;
-            self.report(listing.objects, filter, found).await?;
+            self.report(ParentFinder::default().add(listing.objects, true), filter, found).await?;
             folders.extend(listing.common_prefixes);
         }
         Ok(())
@@ -351,6 +361,19 @@ impl Source for Objects {
             }
         }
         Ok(None)
+    }
+
+    fn is_a_whole_folder(&self) -> bool {
+        self.only.is_none()
+    }
+
+    fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
+        let source = Self { only: Some([String::from_utf8_lossy(path).into_owned()].into()), ..self.clone() };
+        match block_on(source.head(path)) {
+            Ok(Some(file)) => Ok(Some((Box::new(source), file))),
+            Err(error) if error.is_transient() => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// The read checks the version, if there is one.
