@@ -1,10 +1,10 @@
 //! The master and the sender. They run on threads of this process, since as commands they would first have
 //! to index the whole corpus.
 
-use std::{path::Path, thread, time::Duration};
+use std::{path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use reshuffle_master::{Ledger, Master, MasterConfig, Record};
+use reshuffle_master::{Expected, Ledger, Master, MasterConfig, Saved};
 use reshuffle_node::{Identity, Memory};
 use reshuffle_samples::Corpus;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
@@ -64,14 +64,21 @@ impl Nodes {
 }
 
 /// A record on the measured disk would stall the master, and the worker's heartbeats would seem late.
-struct UnsavedLedger;
+#[derive(Default)]
+struct UnsavedLedger {
+    is_saving: bool,
+}
 
 impl Ledger for UnsavedLedger {
-    fn save(&mut self, _: &Record) -> Result<(), String> {
-        Ok(())
+    fn begin_save(&mut self, _: Saved) {
+        self.is_saving = true;
     }
 
-    fn is_shared(&self) -> bool {
+    fn finished(&mut self) -> Option<Result<(), String>> {
+        std::mem::take(&mut self.is_saving).then_some(Ok(()))
+    }
+
+    fn is_etcd(&self) -> bool {
         false
     }
 }
@@ -79,16 +86,19 @@ impl Ledger for UnsavedLedger {
 fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> {
     let config = MasterConfig {
         incarnation: 1,
-        spec: job.spec.clone(),
+        id: Default::default(),
+        fresh_run: Default::default(),
+        job: None,
+        expected: Expected::exactly(&job.spec),
         members: job.members.clone(),
         launch: None,
-        link: Default::default(),
+        link: Arc::new(|_| Default::default()),
         corpus: Default::default(),
         evict_after: Duration::from_secs(24 * 3600),
         sealer: Default::default(),
-        objection_to_founding: None,
     };
-    let master = Master::take_over(config, None, Box::new(UnsavedLedger), network.now())?;
+    let mut master = Master::new(config, None, Box::<UnsavedLedger>::default(), network.now())?;
+    master.offer_settings(job.spec.clone());
     let exit = network.run(&mut MasterWithStandIns::new(master, job, observer))?;
     eprintln!("the master stopped: {exit}");
     Ok(())
@@ -97,6 +107,7 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
 fn run_sender(mut network: Network, job: Job, master_address: String) -> Result<()> {
     let config = SenderConfig {
         identity: Identity { name: "s0".into(), incarnation: 1 },
+        job: None,
         masters: vec![master_address],
         corpus: job.spec.corpus,
         sizes: job.spec.sizes,

@@ -12,10 +12,11 @@ use std::{
 
 use bytes::Bytes;
 use reshuffle_master::Master;
-use reshuffle_node::{HEARTBEAT, LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_node::{Action, HEARTBEAT, LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_plan::{Needs, Wanted, WorkerIx};
 use reshuffle_wire::{
-    control::{ToMaster, WorkerReport},
+    ballot::{FromHolder, ToHolder},
+    control::{BallotNumber, FromMaster, Order, ToMaster, WorkerReport},
     message::{self, LENGTH_BYTES},
 };
 
@@ -66,11 +67,21 @@ pub struct MasterWithStandIns {
     /// Repeated while the real worker is silent or dead, since the others would live on.
     last_report: Option<WorkerReport>,
     repeat_at: Time,
+    /// Of the last proposal, which the stand-ins say that they have saved.
+    saved: Option<BallotNumber>,
 }
 
 impl MasterWithStandIns {
     pub fn new(master: Master, job: Job, observer: Observer) -> Self {
-        Self { master, job, observer, stand_ins: Vec::new(), last_report: None, repeat_at: Time::MAX }
+        Self {
+            master,
+            job,
+            observer,
+            stand_ins: Vec::new(),
+            last_report: None,
+            repeat_at: Time::MAX,
+            saved: None,
+        }
     }
 
     fn say_hello(&mut self, now: Time, mut hello: ToMaster, out: &mut Outbox) {
@@ -81,6 +92,30 @@ impl MasterWithStandIns {
             let link = out.new_link();
             self.stand_ins.push((worker, link));
             self.master.receive(now, link, body_of(&hello), out);
+        }
+    }
+
+    /// Answers the ballots among the master's orders.
+    fn vote(&mut self, now: Time, out: &mut Outbox) {
+        let mut votes = Vec::new();
+        out.actions.retain(|action| {
+            let Action::Send { link, head, .. } = action else { return true };
+            if self.stand_ins.binary_search_by_key(link, |&(_, link)| link).is_err() {
+                return true;
+            }
+            match message::decode(&head[LENGTH_BYTES..]).map(|FromMaster { order, .. }| order) {
+                Ok(Order::Ballot(ToHolder::Ask(_, ballot))) => {
+                    votes.push((*link, FromHolder::Promised { ballot, record: self.saved }));
+                }
+                Ok(Order::Ballot(ToHolder::Propose(patch))) => {
+                    votes.push((*link, FromHolder::Saved(*self.saved.insert(patch.number()))));
+                }
+                _ => {}
+            }
+            false
+        });
+        for (link, vote) in votes {
+            self.master.receive(now, link, body_of(&ToMaster::Vote(vote)), out);
         }
     }
 
@@ -127,11 +162,6 @@ impl Machine for MasterWithStandIns {
                 self.say_hello(now, message, out);
             }
             ToMaster::Needs { .. } => self.say_needs(now, message, out),
-            vote @ ToMaster::Vote { .. } => {
-                for &(_, link) in &self.stand_ins {
-                    self.master.receive(now, link, body_of(&vote), out);
-                }
-            }
             ToMaster::Worker(report) => {
                 self.observer.note_heartbeat();
                 self.last_report = Some(report);
@@ -149,6 +179,8 @@ impl Machine for MasterWithStandIns {
         if now >= self.repeat_at {
             self.say_report(now, out);
         }
+        self.master.poll(now, out);
+        self.vote(now, out);
         self.master.poll(now, out).min(self.repeat_at)
     }
 }

@@ -4,26 +4,30 @@
 //! |---|---|
 //! | `flags` | what the user has asked for |
 //! | `place` | how many machines the launcher names, and where they meet |
-//! | `folder` | where this machine keeps its worker's name and samples |
+//! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
-//! | `prepare`, `job` | which job this is, and whether the launch may begin on this machine |
-//! | `earlier` | whether this machine's last launch could go on beside this one |
+//! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
+//! | `earlier`, `etcd` | whether an earlier launch could go on beside this one |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
-//! | `masters`, `operator` | asking the masters, and adding machines that join later |
+//! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
 //! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
 mod earlier;
+mod etcd;
 mod flags;
 mod folder;
 mod job;
 pub mod keeper;
+mod last_launch;
+mod manifest;
 mod masters;
 mod meeting;
+mod newcomers;
 mod nodes;
 mod operator;
 mod place;
@@ -45,6 +49,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::Location;
+use reshuffle_plan::Membership;
 use reshuffle_program::{corpus::CorpusSpec, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
@@ -64,6 +69,8 @@ const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 pub struct Launch {
     args: LaunchFlags,
     place: Place,
+    /// `--members`
+    members: Option<Membership>,
     folder: MachineFolder,
     /// The worker's credentials, which every machine has.
     security: Security,
@@ -83,9 +90,10 @@ impl Launch {
         if let Some(dir) = &args.dir {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
-        let folder = MachineFolder::claim(args.dir.as_deref(), &Request::of(&args), &place)?;
+        let members = args.members(place.machines)?;
+        let folder = MachineFolder::claim(&args, &place)?;
         let security = args.security.load(&[Role::Worker])?;
-        Ok(Self { args, place, folder, security, is_gathering })
+        Ok(Self { args, place, members, folder, security, is_gathering })
     }
 
     /// Returns the command's exit code.
@@ -98,6 +106,9 @@ impl Launch {
             recorded = Some(record);
             if let Some(manifest) = unkept {
                 self.keep(&manifest)?;
+            }
+            if start.roles.reads_the_corpus() {
+                self.cache_under_the_jobs_name();
             }
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
@@ -131,34 +142,26 @@ impl Launch {
         let ours = self.request().origin;
         let is_missing = matches!(&self.args.corpus, Location::Folder(folder) if !folder.exists());
         let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
-        last.and_then(|last| last.origin.clone()).filter(|it| it.typed == ours.typed).unwrap_or(ours)
+        let had = last.and_then(|last| last.origin.as_ref()).filter(|it| it.typed == ours.typed);
+        Origin { corpus: had.unwrap_or(&ours).corpus.clone(), ..ours }
     }
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, follows, handovers, .. } = start.clone();
-        let (rank, origin, evicts) = (self.place.rank, Some(self.origin_of(job)), self.evicts());
+        let Start { launch: id, job, worker, members, masters, follows, .. } = start.clone();
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
-        let (may_go_on, has_etcd) = (evicts && !has_the_only_master, self.args.has_etcd());
-        let before = self.folder.last_launch().filter(|last| last.id == id && last.worker == worker);
-        let voted_after = before.map_or(0, |last| last.voted_after);
         LastLaunch {
-            id,
-            job,
-            worker,
-            members,
-            rank,
-            origin,
+            rank: self.place.rank,
+            origin: Some(self.origin_of(job)),
+            recipe: start.recipe.clone(),
             masters,
             began_beside_another: self.folder.is_beside_another(start),
-            was_head: start.is_head,
-            evicts,
-            may_go_on,
-            has_etcd,
-            etcd_job: self.args.etcd_job.clone(),
+            came_late: start.is_late(),
+            may_go_on: self.evicts() && !has_the_only_master,
+            has_etcd: self.args.has_etcd(),
+            etcd_job: self.args.etcd_job().map(str::to_owned),
             follows,
-            handovers,
-            voted_after,
+            ..LastLaunch::new(id, job, worker, members)
         }
     }
 

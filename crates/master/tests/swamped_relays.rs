@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Stage, WORKER};
+use common::Stage;
 use reshuffle_node::LinkId;
 use reshuffle_wire::control::{LinkSettings, Order, RoleInfo, ToMaster};
 
@@ -19,7 +19,7 @@ fn a_swamped_relay_yields_part_of_the_cap_and_a_lone_one_has_it_all() {
         });
         shares.last().unwrap()
     };
-    stage.greet(LinkId(3), "w0", WORKER);
+    stage.greet_as_worker(LinkId(3), "w0");
     stage.say(LinkId(3), &ToMaster::Worker(Default::default()));
     stage.greet(slow, "r0", RoleInfo::Relay { address: "r0".into() });
     stage.greet(fast, "r1", RoleInfo::Relay { address: "r1".into() });

@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{LinkSettings, Loss},
     multicast::{MIN_MTU, MulticastSettings},
     peer::PeerSettings,
+    record::JobName,
     repair::RepairMode,
 };
 
@@ -261,6 +262,8 @@ impl CorpusFlags {
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Nodes")]
 pub struct NodeFlags {
+    #[command(flatten)]
+    pub job_name: JobNameFlag,
     /// How many workers; they are named w0, w1 and so on
     #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
     pub workers: Membership,
@@ -324,6 +327,24 @@ impl DiskFlags {
     }
 }
 
+#[derive(clap::Args, Clone, Debug, Default)]
+pub struct JobNameFlag {
+    /// The job's name, the same on all its machines. Nodes of different names never work together
+    #[arg(id = "job", long = "job", value_name = "NAME", value_parser = job_name)]
+    name: Option<JobName>,
+}
+
+impl JobNameFlag {
+    pub fn name(&self) -> Option<&JobName> {
+        self.name.as_ref()
+    }
+
+    /// The same flag again, for a node's command line.
+    pub fn to_args(&self) -> Vec<String> {
+        to_args([("--job", self.name().map(JobName::to_string))])
+    }
+}
+
 #[derive(clap::Args, Clone, Debug)]
 pub struct EtcdFlag {
     /// Elect the master and keep the job record in this etcd: its members' URLs, separated by commas.
@@ -373,6 +394,14 @@ pub fn named_workers(text: &str) -> Result<Membership, String> {
 
 pub fn node_name(text: &str) -> Result<String, String> {
     Membership::check_name(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
+}
+
+/// Accepts only what is safe as a folder's name, in a key of etcd, and as a flag's value.
+pub fn job_name(text: &str) -> Result<JobName, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|_| !text.starts_with('-'))
+        .ok_or("write 1 to 128 letters, digits, '-', '_' or '.', and begin with neither '-' nor '.'")
 }
 
 pub fn address(text: &str) -> Result<String, &'static str> {

@@ -1,0 +1,143 @@
+//! Which job a master's command line stands for.
+//!
+//! A named job is known by its name. An unnamed one is known only by its settings, so a master that has no record
+//! must index the corpus before it takes one from the workers.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::{ArgMatches, Command, parser::ValueSource};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
+use reshuffle_master::{Expected, Saved};
+use reshuffle_plan::JobSpec;
+use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing, pinning};
+use reshuffle_wire::status::CorpusPaths;
+
+use crate::commands::node::CorpusFlags;
+
+/// Which of the flags with a default were given. It adds no flag itself.
+#[derive(Clone, Copy)]
+pub struct GivenFlags {
+    seed: bool,
+    spare: bool,
+}
+
+impl GivenFlags {
+    /// A named job takes what was left out from its record. In an unnamed one, the defaults count as given.
+    pub fn expected(self, job: &JobFlags, is_named: bool) -> Expected {
+        Expected {
+            seed: (self.seed || !is_named).then_some(job.seed),
+            spare: (self.spare || !is_named).then_some(job.spare),
+            scheme: job.scheme,
+            corpus: None,
+        }
+    }
+}
+
+impl clap::FromArgMatches for GivenFlags {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let is_given = |flag| matches.value_source(flag) != Some(ValueSource::DefaultValue);
+        Ok(Self { seed: is_given("seed"), spare: is_given("spare") })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|given| *self = given)
+    }
+}
+
+impl clap::Args for GivenFlags {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
+}
+
+/// The corpus on a master's command line.
+#[derive(Clone)]
+pub struct GivenCorpus {
+    corpus: CorpusSpec,
+    manifest_path: PathBuf,
+    /// The path is that of `--manifest`, and not the cache's.
+    is_manifest_named: bool,
+    /// A launch has only just listed the corpus, and this machine may not even see it.
+    trusts_the_manifest: bool,
+}
+
+impl GivenCorpus {
+    pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
+        let (corpus, manifest_path) = flags.resolve()?;
+        Ok(Self { corpus, manifest_path, is_manifest_named: flags.names_a_manifest(), trusts_the_manifest })
+    }
+
+    pub fn paths(&self) -> CorpusPaths {
+        self.corpus.to_record(&self.manifest_path)
+    }
+
+    pub fn manifest_path(&self) -> &Path {
+        &self.manifest_path
+    }
+
+    /// The manifest for a new job.
+    pub fn index(&self) -> Result<Manifest, CorpusError> {
+        let (at_hand, is_pinned) = (Manifest::open(&self.manifest_path).ok(), self.is_pinned());
+        let holds = |it: &&Manifest| {
+            self.trusts_the_manifest
+                || is_pinned
+                    && it.selection() == self.corpus.selection
+                    && pinning::hold_to(&self.corpus, it, Strays::Ignore, true).is_ok()
+        };
+        if let Some(manifest) = at_hand.as_ref().filter(holds) {
+            return Ok(manifest.clone());
+        }
+        let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
+        let made = indexing::index(&self.corpus.location, &self.manifest_path, &options)?;
+        if self.is_manifest_named && at_hand.is_none() {
+            indexing::note_as_found(&self.manifest_path, &made);
+        }
+        Ok(made)
+    }
+
+    /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
+    fn is_pinned(&self) -> bool {
+        self.is_manifest_named && indexing::is_chosen(&self.manifest_path)
+    }
+
+    /// The manifest by which an unnamed job is known: that of the corpus, or else the one that it last had.
+    pub fn index_or_recall(&self) -> Result<Manifest, CorpusError> {
+        self.index().or_else(|error| {
+            let manifest = Manifest::open(&self.manifest_path).map_err(|_| error)?;
+            manifest.check_selection(&self.corpus.selection).map(|()| manifest)
+        })
+    }
+
+    /// Fails if the flags name other samples than the record. The corpus is read only if it is at another place than
+    /// the record says, or `--manifest` is not the job's. One that cannot be read contradicts nothing.
+    pub fn check_against(&self, saved: &Saved) -> Result<()> {
+        let (Some(record), recorded) = (saved.holder.record(), &saved.logbook.corpus) else { return Ok(()) };
+        if !recorded.location.is_empty() {
+            self.corpus.check_against(recorded)?;
+        }
+        let is_as_recorded = recorded.location == self.corpus.location.to_string() && !self.is_pinned();
+        ensure!(
+            is_as_recorded || self.may_give(&record.payload.spec),
+            "the job record belongs to another job (it has other samples than {}); give that job's --corpus and \
+             --manifest, or a new --dir",
+            self.corpus.location
+        );
+        Ok(())
+    }
+
+    fn may_give(&self, job: &JobSpec) -> bool {
+        if Manifest::open(&self.manifest_path).is_ok_and(|manifest| manifest.digest() == job.corpus) {
+            return true;
+        }
+        let remade = indexing::try_to_remake(&self.corpus, &self.manifest_path, job.corpus);
+        !matches!(
+            remade.inspect_err(|error| tracing::warn!("going by the job record, since {error}")),
+            Ok(None)
+        )
+    }
+}
