@@ -10,9 +10,7 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{
-    CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience, Waiver,
-};
+use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 

@@ -164,10 +164,10 @@ impl BallotWatch {
             Order::WrongJob(line) if line.contains("credentials") => {
                 self.known.retain(|&number| Some(number) != self.last_fetched || number.term > Term(0));
             }
-            Order::WrongJob(_) => {
-                if self.runs.get(&from).is_some_and(|&run| self.known(records).any(|it| it.run != run)) {
-                    self.silence.disregard_hello(from);
-                }
+            Order::WrongJob(_)
+                if self.runs.get(&from).is_some_and(|&run| self.known(records).any(|it| it.run != run)) =>
+            {
+                self.silence.disregard_hello(from);
             }
             _ => {}
         }
