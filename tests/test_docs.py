@@ -6,25 +6,17 @@ import re
 import shlex
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
-from markdown_it import MarkdownIt
 
-from cluster import PATIENCE_S
+from pages import ROOT, code_blocks, paste, tokens
 
-ROOT = Path(__file__).parents[1]
 PAGES = sorted(
     page
     for folder in ("", "docs", "journal", "benchmarks/*")
     for page in ROOT.glob(os.path.join(folder, "*.md"))
 )
 GUIDES = [page for page in PAGES if page.parent.name != "journal"]
-
-
-@functools.cache
-def tokens(page):
-    return MarkdownIt().enable("table").parse(page.read_text())
 
 
 def links(page):
@@ -43,42 +35,9 @@ def anchors(page):
     return {re.sub(r"[^\w -]", "", title.lower()).replace(" ", "-") for title in titles}
 
 
-def shell_blocks(page, section=None):
-    heading, blocks = None, tokens(page)
-    for at, block in enumerate(blocks):
-        if block.type == "heading_open":
-            heading = blocks[at + 1].content
-        elif block.info == "sh" and section in (None, heading):
-            yield block.content
-
-
-def paste(script, folder):
-    """Runs a script in a folder that stands for a clone, and returns what it printed.
-
-    Namespaces of its own give it the fixed ports that it uses, and end whatever it leaves running.
-    """
-    (folder / "examples").symlink_to(ROOT / "examples")
-    namespaces = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
-    variables = {
-        "PYTHONPATH": str(ROOT / "python"),
-        "XDG_CACHE_HOME": str(folder),
-        "GLOO_SOCKET_IFNAME": "lo",
-    }
-    done = subprocess.run(
-        [*namespaces, "bash", "-ec", f"ip link set lo up\n{script}"],
-        cwd=folder,
-        env=os.environ | variables,
-        capture_output=True,
-        text=True,
-        timeout=2 * PATIENCE_S,
-    )
-    assert done.returncode == 0, done.stdout + done.stderr
-    return done.stdout
-
-
 def test_the_quickstart_trains_as_pasted(tmp_path):
     # test_wheel.py covers the installation, whose release build would take minutes here.
-    install, train = shell_blocks(ROOT / "README.md", "Quickstart")
+    install, train = code_blocks(ROOT / "README.md", "sh", "Quickstart")
     assert 'pip install ".[torch]"' in install
     printed = paste(train, tmp_path)
     assert "on w0 w1" in printed
@@ -88,7 +47,7 @@ def test_the_quickstart_trains_as_pasted(tmp_path):
 
 
 def test_the_readmes_forecast_names_a_transport(tmp_path):
-    [forecast] = shell_blocks(ROOT / "README.md", "When it helps")
+    [forecast] = code_blocks(ROOT / "README.md", "sh", "When it helps")
     assert "use --transport peers" in paste(forecast, tmp_path)
 
 
@@ -97,7 +56,7 @@ def test_the_guides_commands_name_the_flags_that_they_need_and_only_those_that_e
     lines = (
         line
         for page in GUIDES
-        for block in shell_blocks(page)
+        for block in code_blocks(page, "sh")
         for line in block.replace("\\\n", "").splitlines()
     )
     commands = [

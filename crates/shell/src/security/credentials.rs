@@ -107,7 +107,10 @@ impl Credentials {
         };
         let key = part.join(KEY);
         if fs::metadata(&key).is_ok_and(|key| key.permissions().mode() & 0o007 != 0) {
-            return Err(format!("{} is open to every user of this machine; `chmod 600` it", key.display()));
+            return Err(format!(
+                "{} is open to every user of this machine; `chmod 600` it, or mount its Secret with `defaultMode: 0440`",
+                key.display()
+            ));
         }
         let authority = read(part, AUTHORITY).map_err(unusable)?;
         let certificate = read(part, CERTIFICATE).map_err(unusable)?;
