@@ -75,6 +75,7 @@ class Model(torch.nn.Module):
         if (gradient := self.weights.grad) is not None:
             self.trained += [it for it in self.seen if gradient[rank(), it]]
             self.seen = []
+            self.weights.data -= 1
 
 
 class Linear(torch.nn.Linear):

@@ -219,6 +219,12 @@ def test_a_checkpoint_between_two_optimizers_steps_is_refused(up, tmp_path):
     assert len(judge(*start_workers(up, tmp_path), tmp_path, row, is_told=False)) == 14
 
 
+@pytest.mark.parametrize("way", ["by hand, own backward", "by hand, keeps gradients"])
+def test_an_optimizer_that_never_steps_vouches_for_no_batch(up, tmp_path, way):
+    row = {"way": way, "points": ("step",)}
+    assert len(judge(*start_workers(up, tmp_path), tmp_path, row, is_told=False)) == 14
+
+
 def resume_on_two_ranks(folder, rank, socket):
     join_as(rank)
     own = {"wrap": dropping_its_own, "expected": samples((own_bad_batch(),))}

@@ -2,13 +2,15 @@
 
 import json
 import pickle
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import islice
 
 import pytest
-from torch.utils.data import DataLoader, Subset, default_collate
+from torch.utils.data import DataLoader, IterableDataset, Subset, default_collate
 
 import reshuffle
 from loop_judge import AHEAD, COUNTS, EPOCHS, MARKS, Places, judge, new_loader, places_in
@@ -340,30 +342,55 @@ def test_a_spawned_process_may_get_a_dataset_that_refers_to_the_loader(socket):
     assert train(loader) + train(loader) == ORDER
 
 
-def prepared_by_accelerate(loader):
+def prepared_by_accelerate(dataset):
     from accelerate import Accelerator
 
-    return Accelerator(cpu=True).prepare(loader)
+    return Accelerator(cpu=True).prepare(DataLoader(dataset, 8))
 
 
-@pytest.mark.parametrize("wrap", [EpochLoader, prepared_by_accelerate])
+def test_a_stock_accelerate_loader_raises_if_its_count_is_not_the_programs_epoch(socket):
+    loader = prepared_by_accelerate(dataset := Places(socket))
+    next(iter(loader))
+    assert places_in(loader) + places_in(islice(loader, 6)) == ORDER[:149]
+    for other in loader, prepared_by_accelerate(dataset):
+        with pytest.raises(reshuffle.EpochRepeated, match=r"set_epoch\(epoch\) on that loader"):
+            next(iter(other))
+    state = dataset.state_dict(consumed=30)
+    for tell in (lambda it: it.set_epoch(1)), (lambda it: it.load_state_dict(state)):
+        tell(dataset := Places(socket))
+        with pytest.raises(reshuffle.EpochRepeated, match="epoch 0 in place of epoch 1"):
+            next(iter(loader := prepared_by_accelerate(dataset)))
+    loader.set_epoch(1)
+    assert places_in(loader) == ORDER[131:]
+    assert {dataset.part.epoch for _ in loader} == {2}
+
+
+def test_a_wrapper_may_set_the_epoch_under_a_stock_accelerate_loader(socket):
+    class Wrapper(IterableDataset):
+        def __iter__(self):
+            dataset.set_epoch(1)
+            return iter(dataset)
+
+    dataset = Places(socket)
+    assert places_in(prepared_by_accelerate(Wrapper())) == ORDER[101:]
+
+
 @pytest.mark.parametrize("is_made_anew", [False, True])
-def test_a_loader_with_a_count_of_its_own_follows_the_dataset(socket, wrap, is_made_anew):
+def test_a_loader_with_a_count_of_its_own_follows_the_dataset(socket, is_made_anew):
     dataset, loader = Places(socket), None
     for epoch in (3, 4, 4, 7):
         if is_made_anew or loader is None:
-            loader = wrap(DataLoader(dataset, 8))
+            loader = EpochLoader(DataLoader(dataset, 8))
         dataset.set_epoch(epoch)
         assert {dataset.part.epoch for _ in loader} == {epoch}
     assert {dataset.part.epoch for _ in loader} == {8}
 
 
-@pytest.mark.parametrize("wrap", [EpochLoader, prepared_by_accelerate])
-def test_a_loader_with_a_count_of_its_own_follows_the_datasets_state(socket, wrap):
+def test_a_loader_with_a_count_of_its_own_follows_the_datasets_state(socket):
     saver, dataset = Places(socket), Places(socket)
     saver.set_epoch(1)
     dataset.load_state_dict(saver.state_dict(consumed=30))
-    assert places_in(wrap(DataLoader(dataset, 8))) == ORDER[131:]
+    assert places_in(EpochLoader(DataLoader(dataset, 8))) == ORDER[131:]
 
 
 def test_a_loader_that_is_made_in_a_resumed_epoch_has_the_whole_length(socket):
@@ -417,6 +444,23 @@ def test_the_states_of_earlier_versions_load_as_committed(socket, is_over, field
     dataset = "" if fields is None else json.dumps({"job": Places(socket)._await_job().id} | fields)
     state = {"epoch": 0, "is_over": is_over, "dataset": dataset, "turn": 0, "layout": ""}
     assert (new_loader(socket, state).next_epoch, rest_after(socket, state)) == (next_epoch, ORDER[start:])
+
+
+RESUME = """
+import json, sys, torch, reshuffle.torch as ours
+loader = ours.EpochLoader(torch.utils.data.DataLoader(ours.Dataset(sys.argv[1], tail="pad"), 8))
+loader.load_state_dict(json.loads(sys.argv[2]))
+assert not range(loader.next_epoch, 1)
+"""
+
+
+@pytest.mark.parametrize("remedy", ["", "loader.end_epoch()", "loader.set_epoch(0); (_,) = loader"])
+def test_owed_batches_of_0_2_0_that_get_no_pass_fail_the_process(socket, remedy):
+    dataset = json.dumps({"job": Places(socket)._await_job().id, "loop_epoch": 1} | MID_EPOCH)
+    state = {"epoch": 0, "is_over": False, "dataset": dataset, "turn": 0, "layout": ""}
+    command = [sys.executable, "-c", RESUME + remedy, socket, json.dumps(state)]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (ended.returncode, "loader.set_epoch(0)" in ended.stderr) == ((0, False) if remedy else (1, True))
 
 
 def raising_at(*places, error=OSError):

@@ -358,6 +358,20 @@ def test_a_program_resumes_from_every_save_point(socket, program):
     judge(socket, program, *PROGRAMS[program])
 
 
+@pytest.mark.parametrize("wrapper", ["none", "one ahead"])
+@pytest.mark.parametrize("way", [AHEAD, MARKS])
+def test_a_loop_that_counts_its_epochs_and_names_none_is_exact_or_raises(socket, way, wrapper):
+    def program(run):
+        for epoch in range(run.trained.count("scheduler"), EPOCHS):
+            for batch in WRAPPERS[wrapper](run):
+                accumulating(run, batch)
+            run.trained.append("scheduler")
+            if epoch + 1 < EPOCHS:
+                run.save()
+
+    assert set(outcomes(socket, program, way)) == {"exact", "refused"}
+
+
 def passes_over_the_short_batch(run, batches):
     for batch in batches:
         if number_of(batch) % EPOCH_BATCHES < 12:

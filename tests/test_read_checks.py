@@ -4,6 +4,8 @@ import copy
 import itertools
 import multiprocessing
 import random
+import subprocess
+import sys
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -861,23 +863,28 @@ def test_a_division_with_no_loader_raises_across_machines(up, large_corpus, tmp_
     run_group(tmp_path, divide_by_hand_in_a_group, [cluster.socket(name) for name in cluster.workers])
 
 
-def test_a_division_that_only_its_end_shows_raises_in_a_jobs_only_epoch(up, large_corpus):
-    cluster = up(2, corpus=large_corpus)
-    cluster.epoch(0)
-    dataset, keys = open_dataset(cluster), []
-    with suppress(reshuffle.DividedTwice):
-        keys = [dataset[index] for index in shuffled(len(dataset))[::2]]
-    assert not keys
+ONE_EPOCH = """
+import atexit, random, sys
+atexit.register(print, "cleaned up")
+import reshuffle.torch
 
-
-def test_a_division_that_only_its_end_shows_is_logged_as_the_dataset_goes(up, large_corpus, caplog):
-    cluster = up(2, corpus=large_corpus)
-    cluster.epoch(0)
-    dataset = open_dataset(cluster)
-    for index in shuffled(len(dataset))[::2]:
+def train():
+    dataset = reshuffle.torch.Dataset(sys.argv[1], tail="drop", discard=False)
+    dataset.set_epoch(0)
+    for index in random.Random(0).sample(range(len(dataset)), len(dataset))[:: int(sys.argv[2])]:
         dataset[index]
-    del dataset
-    assert "read only 1 in 2" in caplog.text
+    return dataset
+"""
+
+
+@pytest.mark.parametrize(("call", "stride"), [("train()", 2), ("kept = train()", 2), ("train()", 1)])
+def test_a_division_that_only_its_end_shows_fails_a_job_of_one_epoch(up, large_corpus, call, stride):
+    cluster = up(2, corpus=large_corpus)
+    cluster.epoch(0)
+    command = [sys.executable, "-c", ONE_EPOCH + call, cluster.socket("w0"), str(stride)]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (ended.returncode, "read only 1 in 2" in ended.stderr) == (stride - 1, stride == 2)
+    assert ended.stdout == "cleaned up\n"
 
 
 def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch_ahead(dataset):

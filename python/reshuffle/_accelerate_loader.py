@@ -18,6 +18,7 @@ from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
 from reshuffle._position import Position, Saved, Span
 from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, end_of_pass, has_gradients
 from reshuffle.torch._frameworks import is_loader_state
+from reshuffle.torch._weights import checksums
 
 
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
@@ -181,6 +182,8 @@ class PreparedLoader(FrameworkLoader):
         self._run_out: Tally | StagedTally | None = None
         self._stepped: set[int] = set()
         self._has_gradients = self._is_step_due = False
+        # Checksums of the weights from before the first batch, until an optimizer has stepped.
+        self._first_weights: dict[int, int] = {}
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         super().load_state_dict(state, untrained=untrained)
@@ -196,6 +199,8 @@ class PreparedLoader(FrameworkLoader):
             return tally.count > 0 and tally.mark(tally.count).is_last
 
         self._slots.watch_optimizers()
+        if not (self._has_stepped or self._program_commits):
+            self._first_weights = self._weights() | self._first_weights
         try:
             with closing(announced(self._accelerator, batches, is_last)) as source:
                 for batch in source:
@@ -258,9 +263,16 @@ class PreparedLoader(FrameworkLoader):
         if not optimizers or self._strays > PEEK_BATCHES:
             return True
         # No step has yet shown that the prepared optimizers are what changes the weights.
+        if any(self._first_weights.get(weight, now) != now for weight, now in self._weights().items()):
+            return True
         if self._is_step_due:
             return bool(unworked) or not has_gradients(optimizers)
         return not self._has_gradients and has_gradients(optimizers)
+
+    def _weights(self) -> dict[int, int]:
+        groups = [group["params"] for it in self._accelerator._optimizers for group in it.param_groups]
+        groups += [model.parameters() for model in self._accelerator._models]
+        return checksums({weight for group in groups for weight in group})
 
     def _saved(self) -> Saved:
         untold = not self._program_commits and self._may_have_missed_steps() and self._course.untold()

@@ -1,13 +1,29 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
+import atexit
 from dataclasses import dataclass, field
 
 from reshuffle._commits import Commits
+from reshuffle._exit import fail_at_exit
 from reshuffle._marks import Mark, Tally, miscounted
 from reshuffle._position import Position, Saved, Span
 from reshuffle.errors import EpochRepeated, PositionUnknown
 
 PEEK_BATCHES = 3
+
+# A state of 0.2.0 names the epoch after its owed batches, even if the job has no such epoch. For the position
+# of each such state: whether a loop has been told to start beyond it, and has had no pass.
+_passed_over: dict[Position, bool] = {}
+
+
+@atexit.register
+def _report_passed_over() -> None:
+    for position in filter(_passed_over.get, _passed_over):
+        fail_at_exit(
+            f"the loaded state owes the last batches of epoch {position.epoch}, and the loop has had no pass "
+            f"for them. To train on them, call loader.set_epoch({position.epoch}) and make one pass. To drop "
+            "them, call loader.end_epoch() after the loop"
+        )
 
 
 @dataclass(eq=False)
@@ -65,7 +81,7 @@ class Course:
         self._loaded: Saved | None = None
         # Where the loaded state's first pass begins.
         self._loaded_start = self._edge(0)
-        self._loop_epoch = 0
+        self._loop_epoch = self._marked_epoch = 0
         self._read_epoch = -1
         self._has_left = self._awaits_loop = self._has_handed_out = False
         self._counted: Tally | None = None
@@ -98,7 +114,10 @@ class Course:
         return self._loaded_start if self._loaded and is_untouched else None
 
     def commit(self, mark: Mark) -> None:
+        is_new = mark != self.commits.latest
         self.commits.add(mark)
+        if is_new:
+            self._marked_epoch = 0
         self.is_told = True
 
     def forget_count(self) -> None:
@@ -130,6 +149,7 @@ class Course:
 
     def end_epoch(self) -> None:
         """Commits all of the pass that the loop has been in. A look at the one after it does not count."""
+        self._see_to_owed()
         ending, previous = self.current, self._previous
         has_begun = ending.is_read_through or ending.furthest.attempts > PEEK_BATCHES or self._has_commit()
         if previous and not previous.is_ended and not has_begun:
@@ -146,12 +166,16 @@ class Course:
 
     def next_epoch(self) -> int:
         """A program that asks is taken to start its loop there."""
-        self._awaits_loop = False
+        if self._awaits_loop:
+            self._awaits_loop, self._marked_epoch = False, 0
+        if self._loaded and self._read_epoch < 0 and self.start.epoch < self.epoch and not self.is_led:
+            _passed_over.setdefault(self.start, True)
         return self.epoch + self._is_finished()
 
     def set_epoch(self, epoch: int) -> None:
         current, start = self.current, self.resumes_from
-        self._awaits_loop = False
+        self._awaits_loop, self._marked_epoch = False, 0
+        self._see_to_owed()
         if epoch == current.epoch + 1 and current.is_read_through:
             self._move_on(is_named=True)
         elif start and start.epoch <= epoch <= max(start.next_epoch, self._loop_epoch, self._read_epoch + 1):
@@ -176,11 +200,15 @@ class Course:
             self._move_on(is_named=False)
         return self.current
 
-    def check_pass_is_known(self) -> None:
-        """Raises if the program could mean either of two passes."""
+    def known_pass(self) -> Pass:
+        """As `open_pass`, but raises if the program could mean either of two."""
+        self._see_to_owed()
+        if self._awaits_loop and self._marked_epoch:
+            self.current, self._awaits_loop = Pass(self.start, self._marked_epoch), False
+        current = self.open_pass()
         if self.is_led:
-            return
-        if self.current.may_be_a_look:
+            return current
+        if current.may_be_a_look:
             raise PositionUnknown(
                 f"the few batches that the resume had left of epoch {self.epoch} were read, and none was "
                 "committed. If that was only a look, use loader.peek(n) for it. If they are in training, "
@@ -192,6 +220,7 @@ class Course:
                 "Start the loop at loader.next_epoch to give them a pass, or call loader.set_epoch(epoch) "
                 "before each pass. If the loop drops them on purpose, call loader.end_epoch() before saving"
             )
+        return current
 
     def start_of(self, epoch: int) -> Position:
         """Where the current pass enters this epoch."""
@@ -206,7 +235,9 @@ class Course:
         current = self.current
         tally.add(mark, has_failed=has_failed)
         self._has_handed_out = True
-        # Marks run on across passes, so their loop need not know where one ends.
+        # Marks run on across passes, so their loop may name no epoch. It then resumes in the pass it was in.
+        if tally.is_marked and tally.attempts == 1 and not self.is_led:
+            self._marked_epoch = current.epoch
         if tally.is_marked or mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
@@ -223,11 +254,13 @@ class Course:
             return untold
         position, step = self.position, self.commits.step_batches
         owes_read = self._read_epoch >= position.next_epoch
+        named = max(self._loop_epoch, position.next_epoch)
         return Saved(
             position,
             loop_epoch=self._loop_epoch if self._loop_epoch > position.next_epoch else 0,
             read_epoch=self._read_epoch if owes_read else None,
             has_left=owes_read and self._has_left and self._loop_epoch <= self._read_epoch,
+            marked_epoch=self._marked_epoch if self._marked_epoch > named else 0,
             step_batches=step if step > 1 and position.is_mid_epoch and not self.is_led else 0,
         )
 
@@ -238,7 +271,8 @@ class Course:
         self._jump(Pass(first, max(first.epoch, saved.loop_epoch)), saved.position)
         self._loaded, self._loop_epoch = saved, saved.loop_epoch
         self._read_epoch = -1 if saved.read_epoch is None else saved.read_epoch
-        self._has_left = self._awaits_loop = saved.has_left
+        self._has_left, self._marked_epoch = saved.has_left, saved.marked_epoch
+        self._awaits_loop = saved.has_left or bool(saved.marked_epoch)
         self.commits.step_batches = saved.step_batches
 
     def untold(self) -> Saved | None:
@@ -249,6 +283,10 @@ class Course:
         last = tallies[-1].mark(tallies[-1].count)
         before = [span for it in tallies for span in it.spans if span.epoch == last.epoch - 1]
         return Saved.of_untold([*before[-1:], last.span], last.batches)
+
+    def _see_to_owed(self) -> None:
+        if self.start.epoch < self.epoch:
+            _passed_over[self.start] = False
 
     def _has_commit(self) -> bool:
         """Whether any batch of the current pass is committed."""

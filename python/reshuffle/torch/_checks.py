@@ -1,6 +1,5 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
-import logging
 import os
 import weakref
 import zlib
@@ -14,6 +13,7 @@ from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown
 from reshuffle._course import PEEK_BATCHES
+from reshuffle._exit import fail_at_exit
 from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
 from reshuffle.torch._loader import (
@@ -30,8 +30,6 @@ from reshuffle.torch._loader import (
 from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
-
-log = logging.getLogger("reshuffle")
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -151,13 +149,13 @@ class ReadChecks:
             self._share.set(NO_SHARE)
 
     def report_last_epoch(self, pid: int) -> None:
-        """Logs a division that shows only now that the dataset is gone, when no caller is left."""
+        """Fails the process for a division that shows only now that the dataset is gone."""
         if self._turn and pid == os.getpid():
             self._turn.has_other_ranks = False
             try:
                 self.check_finished_epoch()
             except DividedTwice as error:
-                log.error("%s", error)
+                fail_at_exit(error)
 
     def current_fetch(self) -> Fetch | None:
         return self._finder.current_fetch()
@@ -219,6 +217,10 @@ class ReadChecks:
             self._check_direct_share(current, before)
         self._record_share(current)
         self._check_repeat(current, epoch)
+
+    def has_been_read(self) -> bool:
+        """Whether a pass since `set_epoch` has gone beyond a peek."""
+        return bool(self._passes_read.get().at(*self._generation.get()))
 
     def is_read_in_batches(self, generation: int) -> bool:
         return self._order.get().generation == generation

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Progress, Slice, Worker
+from reshuffle import EpochRepeated, Error, Progress, Slice, Worker
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
@@ -120,7 +120,8 @@ class Dataset(WorkerDataset[T]):
         # Whether this epoch was resumed from a count that other ranks may not share.
         self._may_differ = False
         self._epoch_with_members: int | None = None
-        self._accelerate_count: int | None = None
+        # The epoch that the program last asked for, until a stock Accelerate loader begins a pass.
+        self._told_epoch: int | None = None
         self._group = group
         if elastic:
             waits_for_members[id(self)] = self
@@ -138,10 +139,11 @@ class Dataset(WorkerDataset[T]):
                 dataset is elastic.
         """
         if is_accelerates_own_count():
-            self._follow_accelerate(epoch)
+            self._check_accelerates_count(epoch)
         else:
-            self._set_epoch(epoch, members)
-            self._asked_epoch = None if self._is_beginning else epoch
+            self._told_epoch = epoch
+        self._set_epoch(epoch, members)
+        self._asked_epoch = None if self._is_beginning else epoch
 
     def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
         self._part_from_other_ranks()
@@ -315,7 +317,7 @@ class Dataset(WorkerDataset[T]):
         state = self._loaded_state = _state.loaded(state)
         self._last_read = None
         if not self._cursor.get().has_epoch:
-            self._asked_epoch = state.get("resume_at", state.get("epoch"))
+            self._asked_epoch = self._told_epoch = state.get("resume_at", state.get("epoch"))
             return
         if not state or (part := self.part).epoch != state["epoch"]:
             return
@@ -380,14 +382,18 @@ class Dataset(WorkerDataset[T]):
         dist.all_gather_object(everyone, own, self._group)
         return everyone
 
-    def _follow_accelerate(self, count: int) -> None:
-        """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
-        before, self._accelerate_count = self._accelerate_count, count
-        asked = self._take_asked_epoch()
-        if not self._cursor.get().has_epoch:
-            self._set_epoch(count if asked is None else asked, None)
-        elif asked is None and count != before:
-            self._set_epoch(self.part.epoch + 1, None)
+    def _check_accelerates_count(self, count: int) -> None:
+        """Accelerate's loader sets its count of whole passes as the epoch. Raises unless that is meant."""
+        meant = self._told_epoch
+        if meant is None and self._cursor.get().has_epoch:
+            meant = self.part.epoch + (count > self.part.epoch or self._checks.has_been_read())
+        if meant is not None and count != meant:
+            raise EpochRepeated(
+                f"the loader from accelerator.prepare() counts its own passes, and would read epoch {count} "
+                f"in place of epoch {meant}. To fix it, call set_epoch(epoch) on that loader before each "
+                "pass, or use reshuffle.accelerate.prepare(accelerator, loader)"
+            )
+        self._told_epoch = None
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
         """The state that was loaded for this epoch. It holds until another epoch or state is given."""

@@ -301,7 +301,7 @@ class EpochLoader:
         goes_by_length = self._is_checked and tally is not self._hinted
         if self._is_checked:
             check_resume(self)
-        if goes_by_length:
+        if goes_by_length and (current.is_named or not tally.is_marked):
             self._lengths.check_start(length)
         epochs = self._epochs_of(current)
         if epochs.start == current.start.epoch:  # or else its count is not the pass's
@@ -337,9 +337,7 @@ class EpochLoader:
             raise epoch_repeated(
                 0, "keep one loader for all epochs, or call set_epoch(epoch) on each new one"
             )
-        current = self._course.open_pass()
-        self._course.check_pass_is_known()
-        return current
+        return self._course.known_pass()
 
     def _open_span(self, epoch: int) -> Span:
         start = self._course.start_of(epoch)

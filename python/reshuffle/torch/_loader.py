@@ -150,10 +150,8 @@ def current_divider() -> str | None:
 
 def is_accelerates_own_count() -> bool:
     """Whether a loader that Accelerate has prepared is naming the epoch unasked, by its count of passes."""
-    return any(
-        frame.f_code.co_name == "__iter__" and _module(frame) == "accelerate.data_loader"
-        for frame in _stack()
-    )
+    names = (it.f_code.co_name for it in _stack() if _module(it) == "accelerate.data_loader")
+    return {"set_epoch", "__iter__"} <= set(names)
 
 
 def is_in_a_progress_bar() -> bool:
