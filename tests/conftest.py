@@ -12,6 +12,7 @@ import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
 from launches import Network, Site
+from no_cloud import close_every_cloud
 
 # Tests that name no start method pass lambdas to their loaders, and Python 3.14 no longer forks by default.
 multiprocessing.set_start_method("fork", force=True)
@@ -41,6 +42,14 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_setup(item):
     if item.get_closest_marker("root") and os.geteuid() != 0:
         pytest.fail("this test needs root: run `make test-root`, or leave it out with -m 'not root'")
+
+
+@pytest.fixture(scope="session", autouse=True)
+def no_cloud(tmp_path_factory):
+    """Every process that a test starts inherits this. A test that needs a cloud serves its own."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        close_every_cloud(tmp_path_factory.mktemp("no-cloud"), monkeypatch)
+        yield
 
 
 @pytest.fixture

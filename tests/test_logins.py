@@ -10,10 +10,11 @@ from urllib.parse import parse_qs
 import pytest
 
 from cluster import assert_whole, wait_until
+from no_cloud import keep_logins_on
 from test_bad_input import assert_refused
 from test_selection import indexed
 from test_throttling import Quota
-from web_store import keep_logins_on, serving
+from web_store import serving
 
 SAMPLES = {f"{number}.jpg": bytes([number]) * 900 for number in range(10)}
 OBJECTS = "bucket/{0..9}.jpg"
@@ -141,7 +142,8 @@ def cloud(folder, tmp_path, monkeypatch):
         (folder / "bucket" / key).write_bytes(sample)
     (tmp_path / "home/.aws/sso/cache").mkdir(parents=True)
     with serving(folder) as server:
-        keep_logins_on(server, tmp_path / "home", monkeypatch)
+        keep_logins_on(server.url, monkeypatch)
+        monkeypatch.setenv("HOME", str(tmp_path / "home"))
         export(monkeypatch, dict.fromkeys(["AWS_ENDPOINT_URL", "GOOGLE_BASE_URL"], server.url))
         yield Cloud(server, tmp_path / "home")
 

@@ -13,6 +13,7 @@ import pytest
 import reshuffle
 import reshuffle.ray
 from cluster import PATIENCE_S, free_port, wait_and_kill_group, wait_until
+from no_cloud import CLOSED_PORT
 from reshuffle._launch import MachineLaunch
 from run_on_ray import CHECKPOINT_AFTER, EPOCHS, LOST_STEPS
 from training_record import assert_each_once, take_record
@@ -37,6 +38,7 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
             "HOME": ray_folder,  # where Ray writes a token
             "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",  # keeps Ray on the loopback address
             "RAY_USAGE_STATS_ENABLED": "0",
+            "http_proxy": CLOSED_PORT,  # Ray still asks each cloud's metadata address where it runs
             "RAY_TRAIN_HEALTH_CHECK_INTERVAL_S": "0.2",
             "GLOO_SOCKET_IFNAME": "lo",
         }

@@ -8,8 +8,9 @@ import pytest
 import reshuffle
 from cluster import assert_whole, in_parallel, wait_until
 from launches import finish, train
+from no_cloud import keep_logins_on
 from test_selection import indexed, write_files
-from web_store import keep_logins_on, serving
+from web_store import serving
 
 KINDS = {
     "list": lambda request: "list" in request.path,
@@ -40,7 +41,8 @@ class Quota:
 def server(folder, tmp_path, monkeypatch):
     """Stands in for every kind of store, with no login."""
     with serving(folder) as server:
-        keep_logins_on(server, tmp_path, monkeypatch)
+        keep_logins_on(server.url, monkeypatch)
+        monkeypatch.setenv("HOME", str(tmp_path))
         for name in ("AWS_ENDPOINT_URL", "GOOGLE_BASE_URL", "AZURE_STORAGE_ENDPOINT"):
             monkeypatch.setenv(name, server.url)
             monkeypatch.setenv(f"{name.partition('_')[0]}_SKIP_SIGNATURE", "true")

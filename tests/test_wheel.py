@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from no_cloud import USERS_ENVIRONMENT
+
 ROOT = Path(__file__).parent.parent
 
 TRAINER = """
@@ -30,7 +32,7 @@ def test_the_wheel_alone_runs_a_job(up, corpus, tmp_path):
     pip = [sys.executable, "-m", "pip"]
     # The dev profile reuses what the other tests were built from.
     build = ["wheel", "--no-deps", "--config-settings", "profile=dev", "--wheel-dir", tmp_path, ROOT]
-    subprocess.run([*pip, *build], check=True)
+    subprocess.run([*pip, *build], env=USERS_ENVIRONMENT, check=True)
     [wheel] = tmp_path.glob("reshuffle-*-abi3-*.whl")
     venv.create(tmp_path / "clean")
     python, program = (tmp_path / "clean/bin" / name for name in ("python", "reshuffle"))

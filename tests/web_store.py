@@ -1,7 +1,6 @@
 """A small server for a folder: plain HTTP with ranges, and the part of Azure's blob API that reads."""
 
 import contextlib
-import os
 import re
 import threading
 from email.utils import formatdate
@@ -34,24 +33,6 @@ def serving(root, signature=None, has_ranges=True, versions=("ETag", "Last-Modif
             yield server
         finally:
             server.shutdown()
-
-
-def keep_logins_on(server, home, monkeypatch):
-    """Points every service that hands out credentials at the server, in place of its default address."""
-    for name in [name for name in os.environ if name.startswith(("AWS_", "GOOGLE_", "AZURE_"))]:
-        monkeypatch.delenv(name)
-    for name in (
-        "AWS_EC2_METADATA_SERVICE_ENDPOINT",
-        "AZURE_MSI_ENDPOINT",
-        "AZURE_AUTHORITY_HOST",
-        "HTTPS_PROXY",
-    ):
-        monkeypatch.setenv(name, server.url)
-    for name in ("sts", "sso", "sso_oidc"):
-        monkeypatch.setenv(f"AWS_ENDPOINT_URL_{name.upper()}", f"{server.url}/{name}")
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    monkeypatch.setenv("GCE_METADATA_HOST", server.url.removeprefix("http://"))
-    monkeypatch.setenv("HOME", str(home))
 
 
 class _Server(ThreadingHTTPServer):

@@ -145,12 +145,13 @@ impl S3Server {
         Self { address, front, _runtime: runtime }
     }
 
-    /// The environment that points a client here.
-    pub fn env(&self) -> [(&'static str, String); 3] {
+    /// The environment that points a client here, and away from the metadata address of Amazon's machines.
+    pub fn env(&self) -> [(&'static str, String); 4] {
         [
             ("AWS_ENDPOINT_URL_S3", format!("http://{}", self.address)),
             ("AWS_ACCESS_KEY_ID", ACCESS_KEY.into()),
             ("AWS_SECRET_ACCESS_KEY", SECRET_KEY.into()),
+            ("AWS_EC2_METADATA_SERVICE_ENDPOINT", "http://127.0.0.1:1".into()),
         ]
     }
 

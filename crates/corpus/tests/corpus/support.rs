@@ -54,7 +54,6 @@ pub fn in_s3_with(settings: &[(&str, &str)], test: impl FnOnce(Fixture)) {
         .env("TEST_S3_ROOT", scratch.path())
         .env("XDG_CACHE_HOME", scratch.path().join(".cache"))
         .env("HOME", scratch.path())
-        .env("AWS_EC2_METADATA_SERVICE_ENDPOINT", "http://127.0.0.1:1")
         .envs(server.env())
         .envs(settings.iter().copied())
         .output()
