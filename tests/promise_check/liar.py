@@ -1,6 +1,6 @@
 """Stands between a real worker and the masters, and falsifies what its hello and its record say of the past.
 
-Towards the masters it has only the worker's key. It knows how messages are framed, and little of their layout.
+Towards the masters it has only the worker's key. It knows how messages are framed, little of their layout.
 Its one argument is JSON: see `Job.lie`.
 """
 
