@@ -55,8 +55,6 @@ def make_pod(folder, rank):
         elif "emptyDir" in volume:
             path.mkdir()
             path.chmod(0o2777)
-        else:
-            path.symlink_to(folder / "shared")
     trainer = JOB["spec"]["trainer"]
     variables = {variable["name"]: variable["value"] for variable in CONTAINER["env"]} | {
         "PET_NNODES": trainer["numNodes"],
@@ -71,7 +69,7 @@ def make_pod(folder, rank):
         *trainer["command"],
         *trainer["args"],
     ]
-    return shlex.join(words).replace("/mnt", str(mnt))
+    return shlex.join(words).replace("/mnt/shared", str(folder / "shared")).replace("=/mnt", f"={mnt}")
 
 
 def test_the_pods_train_with_credentials_from_secrets(tmp_path, digits):

@@ -61,5 +61,5 @@ spec:
     numNodes: 2
     resourcesPerNode:
       limits: {nvidia.com/gpu: "2"}
-    command: [reshuffle, run, --job, digits, --corpus, /mnt/shared/digits/train, --manifest, /mnt/shared/digits.manifest, "--"]
+    command: [reshuffle, run, --job, digits, --corpus, /mnt/shared/digits/train, "--"]
     args: [torchrun, examples/train.py, /mnt/shared/digits, --checkpoint, /mnt/shared/model.pt]
