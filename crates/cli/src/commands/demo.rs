@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
 
     writeln!(stdout(), "\n                           each later epoch")?;
     writeln!(stdout(), "scheme       first epoch   link bytes     time   fewer bytes   faster")?;
-    let uncoded = &rows[0].2;
+    let (.., uncoded) = &rows[0];
     for (scheme, first_s, steady) in &rows {
         writeln!(
             stdout(),

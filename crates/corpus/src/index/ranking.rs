@@ -33,14 +33,14 @@ pub fn write_manifest(
         ranked = rank(indexed, validation, |sample| sample.size);
     }
     let corpus = corpus.to_string();
-    let training = ranked.partition_point(|((is_validation, ..), ..)| !is_validation);
+    let training = ranked.partition_point(|it| !it.order.is_validation);
     let samples = match u32::try_from(ranked.len()) {
         Ok(_) if training == 0 => return Err(CorpusError::Empty { corpus }),
         Ok(samples) => samples,
         Err(_) => return Err(CorpusError::unusable(corpus, "has 2^32 samples or more", "split it")),
     };
     let entry = |id: u32| {
-        let (_, indexed, sample) = ranked[id as usize];
+        let Ranked { file: indexed, sample, .. } = ranked[id as usize];
         let stamp =
             indexed.copy.map_or_else(|| indexed.file.stamp.clone(), |copy| Stamp::of_any_version(copy.bytes));
         Entry {
@@ -57,15 +57,26 @@ pub fn write_manifest(
     let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
 
     let [sizes, split] = [&ranked[..training], &ranked[training..]].map(|ranked| {
-        SizeProfile::of(ranked.len() as u32, |id| ranked[id as usize].0.1)
-            .compressed(|id| ranked[id as usize].2.size)
+        SizeProfile::of(ranked.len() as u32, |id| ranked[id as usize].order.size)
+            .compressed(|id| ranked[id as usize].sample.size)
     });
     let sizes = sizes.with_validation(split);
     Draft { origin: Origin::Files(files), sizes, slot_bytes, entry: &entry }.write(path)
 }
 
-/// A sample behind what it is sorted by: whether it is for validation, its size, and a tie-break.
-type Ranked<'a> = ((bool, u64, u64), &'a IndexedFile, &'a Extent);
+/// What samples are sorted by. Fields are compared in this order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SortKey {
+    is_validation: bool,
+    size: u64,
+    tie_break: u64,
+}
+
+struct Ranked<'a> {
+    order: SortKey,
+    file: &'a IndexedFile,
+    sample: &'a Extent,
+}
 
 fn rank<'a>(indexed: &'a [IndexedFile], validation: &Filter, size: fn(&Extent) -> u64) -> Vec<Ranked<'a>> {
     let mut ranked: Vec<_> = indexed
@@ -73,18 +84,21 @@ fn rank<'a>(indexed: &'a [IndexedFile], validation: &Filter, size: fn(&Extent) -
         .flat_map_iter(|file| {
             let is_validation = validation.matches(&file.file.path);
             file.samples.iter().map(move |sample| {
-                ((is_validation, size(sample), key::tie_break(&file.key(sample))), file, sample)
+                let tie_break = key::tie_break(&file.key(sample));
+                Ranked { order: SortKey { is_validation, size: size(sample), tie_break }, file, sample }
             })
         })
         .collect();
-    ranked.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key(a.2).cmp(&b.1.key(b.2))));
+    ranked.par_sort_unstable_by(|a, b| {
+        a.order.cmp(&b.order).then_with(|| a.file.key(a.sample).cmp(&b.file.key(b.sample)))
+    });
     ranked
 }
 
 fn compress_unevenly(ranked: &[Ranked]) -> bool {
-    let training = &ranked[..ranked.partition_point(|((is_validation, ..), ..)| !is_validation)];
-    let is_compressed = training.iter().any(|(.., sample)| sample.size != sample.uncompressed_size);
+    let training = &ranked[..ranked.partition_point(|it| !it.order.is_validation)];
+    let is_compressed = training.iter().any(|Ranked { sample, .. }| sample.size != sample.uncompressed_size);
     let uncompressed =
-        || SizeProfile::of(training.len() as u32, |id| training[id as usize].2.uncompressed_size);
-    is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].2.size)
+        || SizeProfile::of(training.len() as u32, |id| training[id as usize].sample.uncompressed_size);
+    is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].sample.size)
 }

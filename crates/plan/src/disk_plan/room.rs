@@ -169,7 +169,7 @@ impl DiskPlan {
             placed
                 .map(|(sample, entry)| (entry.place, !entry.held, sample, self.expected_size(sample, entry)))
         };
-        if placed().map(|item| item.3).sum::<u64>() <= limit {
+        if placed().map(|(.., size)| size).sum::<u64>() <= limit {
             return (self.sorted(|entry| entry.place != Place::None && !entry.held), Vec::new());
         }
 
