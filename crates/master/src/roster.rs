@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{JoiningId, Launch, LaunchId, Roster},
+    control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
     record::Decisions,
 };
 
@@ -49,7 +49,7 @@ pub fn evicting(old: &Roster, silent: Vec<String>) -> Option<Roster> {
 pub fn launched(decided: &Decisions, id: LaunchId, members: &Membership) -> Roster {
     let has_other_members = decided.release.as_ref().is_some_and(|release| release.members != *members);
     let (evicted, joinings) = Default::default();
-    let launch = Launch { id, after_serial: decided.serial(), has_other_members };
+    let launch = EffectiveLaunch { id, after_serial: decided.serial(), has_other_members };
     Roster { launch, evicted, joinings, ..with_members(&decided.roster, members.clone()) }
 }
 

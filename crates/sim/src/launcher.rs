@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use reshuffle_node::Time;
 use reshuffle_plan::{Checkpoint, Membership, Portion};
-use reshuffle_wire::control::{BallotNumber, JobState, Launch, Release};
+use reshuffle_wire::control::{BallotNumber, EffectiveLaunch, JobState, Release};
 
 use crate::{network::Host, random::Random, scenario::Scenario};
 
@@ -18,7 +18,7 @@ pub struct Launcher {
     pub record: BallotNumber,
     pub release: Option<Release>,
     pub roster: Membership,
-    pub launch: Launch,
+    pub launch: EffectiveLaunch,
     pub releases: u64,
     pub is_filling: bool,
     /// Whether it now and then jumps, goes back, resumes from a checkpoint, or redoes an epoch after a change of
@@ -60,7 +60,7 @@ impl Launcher {
             record: BallotNumber::default(),
             release,
             roster,
-            launch: Launch::default(),
+            launch: EffectiveLaunch::default(),
             releases,
             is_filling: false,
             restless,

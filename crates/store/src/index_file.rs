@@ -5,7 +5,7 @@ use std::io;
 use crate::{
     disk::{Disk, File, read_padded},
     holdings::Held,
-    record::{CELL_BYTES, Record, Slot, Unreadable},
+    record::{CELL_BYTES, IndexRecord, Slot, Unreadable},
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -26,7 +26,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Absent if the slot no longer holds this copy's record.
-    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<Record>> {
+    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<IndexRecord>> {
         let record = self.record_in(held.slot).ok();
         if let Some(error) = self.error.take() {
             self.window.clear();
@@ -38,7 +38,7 @@ impl<'a> Reader<'a> {
 
     /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between
     /// them. Fails with the version of the first record that has another.
-    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, Record)) -> Result<usize, u8> {
+    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, IndexRecord)) -> Result<usize, u8> {
         let (mut offset, mut damaged, mut in_damage) = (0, 0, false);
         while offset < end {
             let cell = self.bytes(offset, CELL_BYTES);
@@ -60,8 +60,8 @@ impl<'a> Reader<'a> {
         Ok(damaged)
     }
 
-    fn record_in(&mut self, slot: Slot) -> Result<Record, Unreadable> {
-        Record::decode(self.bytes(slot.offset(), slot.len()), slot)
+    fn record_in(&mut self, slot: Slot) -> Result<IndexRecord, Unreadable> {
+        IndexRecord::decode(self.bytes(slot.offset(), slot.len()), slot)
     }
 
     /// An unreadable page reads as damage, and sets [`Self::error`].
@@ -79,7 +79,7 @@ impl<'a> Reader<'a> {
 }
 
 /// Zeroes some slots and then writes records, which may reuse their cells. Does not sync.
-pub(crate) fn write(disk: &dyn Disk, to_erase: &[Slot], records: &[(Slot, Record)]) -> io::Result<()> {
+pub(crate) fn write(disk: &dyn Disk, to_erase: &[Slot], records: &[(Slot, IndexRecord)]) -> io::Result<()> {
     // Zeroing a slot whose record never reached the file would only make the file longer.
     let file_bytes = if to_erase.is_empty() { 0 } else { disk.len(File::Index)? };
     let clipped = |slot: &Slot| {
@@ -110,7 +110,7 @@ pub(crate) fn erase(disk: &dyn Disk, stretches: impl Iterator<Item = (u64, u64)>
 }
 
 /// The record for a slot, or none to zero it.
-type Edit<'a> = (Slot, Option<&'a Record>);
+type Edit<'a> = (Slot, Option<&'a IndexRecord>);
 
 /// How many of the sorted edits to write as one. A run dirties no page that its edits would not, and
 /// overlapping edits are never parted.

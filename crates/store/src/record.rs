@@ -38,7 +38,7 @@ pub struct Name {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub(crate) struct Record {
+pub(crate) struct IndexRecord {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
     pub sequence: u64,
@@ -93,7 +93,7 @@ pub(crate) enum Unreadable {
     OtherVersion(u8),
 }
 
-impl Record {
+impl IndexRecord {
     /// The length of the slot that it needs. Absent if no slot is so long.
     pub fn slot_bytes(&self) -> Option<u64> {
         let fields =

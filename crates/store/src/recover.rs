@@ -183,7 +183,7 @@ mod tests {
     use super::*;
     use crate::{
         disk::{MemoryDisk, Snapshot},
-        record::{Record, seal},
+        record::{IndexRecord, seal},
     };
 
     const JOB: JobId = JobId([0; 16]);
@@ -196,8 +196,14 @@ mod tests {
         (number(), 0..4u32, extents, edits).prop_map(|(sequence, sample, extents, edits)| {
             let size = extents.iter().map(|&(_, len)| len.min(8) as usize).sum();
             let hash = blake3::hash(&vec![0; size]).into();
-            let record =
-                Record { job: job_tag(JOB), sequence, sample, hash, key: vec![], extents: extents.into() };
+            let record = IndexRecord {
+                job: job_tag(JOB),
+                sequence,
+                sample,
+                hash,
+                key: vec![],
+                extents: extents.into(),
+            };
             let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
             for (at, byte) in edits {
                 let len = record.len();

@@ -15,7 +15,7 @@ use crate::{
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
-    record::{Name, Record, job_tag},
+    record::{IndexRecord, Name, job_tag},
     runs::Runs,
     space::{Extents, Space},
     tasks::{
@@ -370,7 +370,7 @@ impl Store {
     ) -> Result<(), Rejected> {
         let Label { sample, hash, key, .. } = label;
         let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
-        let record = Record { job, sequence, sample, hash, key, extents };
+        let record = IndexRecord { job, sequence, sample, hash, key, extents };
         let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
             self.space.free_all(&record.extents);
             return Err(Rejected::RecordTooLong);

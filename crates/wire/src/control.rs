@@ -23,7 +23,7 @@ use crate::{
     status::{CorpusPaths, LaunchReport, Status},
 };
 pub use crate::{
-    job_state::{Course, JobState, JoiningId, Launch, Release, Roster},
+    job_state::{Course, EffectiveLaunch, JobState, JoiningId, Release, Roster},
     shared_link::{LinkSettings, Loss, Tally, TransportKind},
 };
 

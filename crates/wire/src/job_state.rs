@@ -93,7 +93,7 @@ pub struct Roster {
     pub removed: Vec<String>,
     /// Those of them that were removed for their silence, and not by an operator.
     pub evicted: Vec<String>,
-    pub launch: Launch,
+    pub launch: EffectiveLaunch,
     /// For each member or former member, the last joining that this launch has asked for.
     pub joinings: BTreeMap<String, JoiningId>,
 }
@@ -107,7 +107,7 @@ impl Roster {
 
 /// The last launch that has taken effect. It is all zeroes if there has been none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Launch {
+pub struct EffectiveLaunch {
     pub id: LaunchId,
     /// Of the last release before it.
     pub after_serial: u64,
@@ -115,7 +115,7 @@ pub struct Launch {
     pub has_other_members: bool,
 }
 
-impl Launch {
+impl EffectiveLaunch {
     /// Whether the release was made for the machines of an earlier launch. The trainers of this one did not
     /// begin that epoch, and get it anew.
     pub fn overrules(&self, release: &Release) -> bool {

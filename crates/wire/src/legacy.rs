@@ -10,7 +10,7 @@ use reshuffle_plan::{JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    job_state::{Course, Launch, Release, Roster},
+    job_state::{Course, EffectiveLaunch, Release, Roster},
     record::{Decisions, JobHolder, JobRecord},
     shared_link::LinkSettings,
     status::{CorpusPaths, EpochFigures, JobEvent},
@@ -94,7 +94,7 @@ struct OldRoster {
     evicted: Vec<String>,
     first_members: Option<Membership>,
     #[serde(default)]
-    launch: Launch,
+    launch: EffectiveLaunch,
     #[serde(default)]
     sign_offs: u64,
     #[serde(default)]
@@ -105,7 +105,8 @@ struct OldRoster {
     founders: Option<u64>,
 }
 
-type RosterOfVersion3 = (u32, Term, u64, Membership, Vec<String>, Vec<String>, Option<Membership>, Launch);
+type RosterOfVersion3 =
+    (u32, Term, u64, Membership, Vec<String>, Vec<String>, Option<Membership>, EffectiveLaunch);
 
 impl OldRoster {
     fn of_version_3(fields: RosterOfVersion3) -> Self {

@@ -12,7 +12,7 @@ use reshuffle_plan::{JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    job_state::{JoiningId, Launch, Release, Roster},
+    job_state::{EffectiveLaunch, JoiningId, Release, Roster},
     record::{Decisions, JobName, JobRecord},
 };
 
@@ -51,7 +51,7 @@ struct RosterChange {
     members: NameChanges,
     removed: Vec<String>,
     evicted: Vec<String>,
-    launch: Launch,
+    launch: EffectiveLaunch,
     joinings: Entries<JoiningId>,
 }
 

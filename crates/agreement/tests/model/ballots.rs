@@ -10,7 +10,7 @@ use reshuffle_agreement::{
 
 use crate::{
     case::{Case, Fault, Masters, Operator, Weakness},
-    state::{Attempt, FIRST_LEDGER, NAMES, Place, Progress, Proposed, RUN, RecordIx, State, TERM_GAP, each},
+    state::{Attempt, FIRST_LEDGER, NAMES, Phase, Place, Proposed, RUN, RecordIx, State, TERM_GAP, each},
 };
 
 /// What a master chooses as it proposes.
@@ -80,7 +80,7 @@ impl Case {
         }
         let attempt = state.attempt_mut(master);
         attempt.ballot.promised(seat.process, held);
-        attempt.answers[place] = Some((seat, Progress::Promised));
+        attempt.answers[place] = Some((seat, Phase::Promised));
         attempt.latest = attempt.latest.max(held);
         attempt.saw_blank_ledger |= is_ledger && held.is_none();
         Some(state)
@@ -133,7 +133,7 @@ impl Case {
             return None;
         }
         (attempt.latest, attempt.saw_blank_ledger) = (None, false);
-        attempt.answers[self.own_ledger(master)].as_mut()?.1 = Progress::Offered;
+        attempt.answers[self.own_ledger(master)].as_mut()?.1 = Phase::Offered;
         Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
         self.save(&next, master, self.own_ledger(master))
     }
@@ -141,7 +141,7 @@ impl Case {
     /// The proposal reaches a holder, unless its link has broken, and the master hears of the save.
     pub fn save(&self, state: &State, master: usize, place: Place) -> Option<State> {
         let (attempt, seat) = (state.attempts[master].as_ref()?, state.node(place).seat);
-        if attempt.answers[place] != Some((seat, Progress::Offered)) {
+        if attempt.answers[place] != Some((seat, Phase::Offered)) {
             return None;
         }
         let proposed = state.records.iter().find(|it| it.record.number == attempt.ballot.number())?;
@@ -152,7 +152,7 @@ impl Case {
         }
         node.holder.accept(proposed.record.clone()).ok()?;
         let attempt = next.attempt_mut(master);
-        attempt.answers[place] = Some((seat, Progress::Saved));
+        attempt.answers[place] = Some((seat, Phase::Saved));
         let step = attempt.ballot.saved(seat.process);
         if step == Step::Commit || self.is_weak(Weakness::OwnLedgerCommits) {
             next.attempts[master] = None;
@@ -161,7 +161,7 @@ impl Case {
         } else if let Step::Publish(links) = step {
             let offered =
                 attempt.answers.iter_mut().flatten().filter(|(seat, _)| links.contains(&seat.process));
-            offered.for_each(|(_, progress)| *progress = Progress::Offered);
+            offered.for_each(|(_, phase)| *phase = Phase::Offered);
         }
         Some(next)
     }

@@ -59,7 +59,7 @@ impl Proposed {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Progress {
+pub enum Phase {
     Promised,
     /// The proposal is on its way.
     Offered,
@@ -70,7 +70,7 @@ pub enum Progress {
 #[derive(Clone)]
 pub struct Attempt {
     pub ballot: Ballot<ProcessMark>,
-    pub answers: [Option<(Seat, Progress)>; PLACES],
+    pub answers: [Option<(Seat, Phase)>; PLACES],
     /// The latest record that an answer has named.
     pub latest: Option<BallotNumber>,
     pub saw_blank_ledger: bool,

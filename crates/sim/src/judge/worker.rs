@@ -15,7 +15,9 @@ use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
 use reshuffle_wire::{
     ballot::FromHolder,
-    control::{BallotNumber, Directive, EarlyStart, Goal, Launch, Release, Term, ToMaster, WorkerReport},
+    control::{
+        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, Release, Term, ToMaster, WorkerReport,
+    },
     local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
     peer::ToPeer,
@@ -61,7 +63,7 @@ struct Knowledge {
     /// Of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
     roster: Option<Membership>,
-    launch: Launch,
+    launch: EffectiveLaunch,
     release: Option<Release>,
     /// Each release that it has been told of, with the first record that had it.
     told: Vec<(Release, BallotNumber)>,

@@ -12,7 +12,7 @@ use crate::{
     holdings::{Held, Round},
     index_file::Reader,
     read_back::DeviceReader,
-    record::{Name, Record},
+    record::{IndexRecord, Name},
     space::{Extents, total_len},
 };
 
@@ -43,7 +43,7 @@ impl LabelTask {
         self.copies.sort_unstable_by_key(|held| held.slot);
         let mut index = Reader::new(disk);
         let label = |held: Held| {
-            let Record { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
+            let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
             Some((Label { sample, size: total_len(&extents), hash, key }, ReadTask { extents }))
         };
         self.copies.into_iter().filter_map(label).collect()

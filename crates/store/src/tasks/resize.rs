@@ -7,7 +7,7 @@ use crate::{
     disk::{Disk, File, read_padded},
     holdings::Held,
     index_file::{self, Reader},
-    record::{Record, Slot},
+    record::{IndexRecord, Slot},
     space::{Extents, total_len},
 };
 
@@ -121,8 +121,9 @@ impl ShrinkTask {
                     || matches!(data::has_hash(disk, &new.extents, &it.hash, &mut chunk), Ok(true))
             });
             *is_damaged = record.is_none();
-            let moved =
-                |record| (new.slot, Record { sequence: *sequence, extents: new.extents.clone(), ..record });
+            let moved = |record| {
+                (new.slot, IndexRecord { sequence: *sequence, extents: new.extents.clone(), ..record })
+            };
             records.extend(record.map(moved));
         }
         index_file::write(disk, &self.to_erase, &records)?;

@@ -9,7 +9,7 @@ use crate::{
     disk::{Disk, File},
     holdings::CopyId,
     index_file,
-    record::{Record, Slot},
+    record::{IndexRecord, Slot},
     space::Extents,
 };
 
@@ -18,7 +18,7 @@ use crate::{
 pub struct WriteTask {
     /// In the order in which they were placed, since a later one may have taken an earlier one's room.
     pub(crate) chunks: Vec<Chunk>,
-    pub(crate) records: Vec<(Slot, Record)>,
+    pub(crate) records: Vec<(Slot, IndexRecord)>,
     pub(crate) to_erase: Vec<Slot>,
     pub(crate) extend_index_to: Option<u64>,
 }

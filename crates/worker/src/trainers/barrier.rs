@@ -11,7 +11,7 @@ use std::{
 use reshuffle_node::{LinkId, Time};
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::{
-    control::{Launch, Release},
+    control::{EffectiveLaunch, Release},
     local::{LocalRank, Request},
 };
 
@@ -49,7 +49,7 @@ impl Ask {
         })
     }
 
-    fn is_met_by(&self, release: &Release, launch: Launch) -> bool {
+    fn is_met_by(&self, release: &Release, launch: EffectiveLaunch) -> bool {
         if self.members.is_none() && launch.overrules(release) {
             return false;
         }

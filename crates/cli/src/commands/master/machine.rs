@@ -6,7 +6,7 @@ use bytes::Bytes;
 use reshuffle_master::Master;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_program::advice::Advice;
-use reshuffle_shell::ledger::etcd::Lease;
+use reshuffle_shell::ledger::etcd::LeaderLease;
 use reshuffle_wire::{
     control::{FromMaster, Order, Term, ToMaster},
     message,
@@ -21,7 +21,7 @@ pub struct Running<'a> {
     master: Master,
     indexer: &'a mut Indexer,
     advice: &'a mut Advice,
-    lease: Option<&'a Lease>,
+    lease: Option<&'a LeaderLease>,
     /// From then on a corpus that cannot be indexed is an error, unless a record has been found.
     needs_corpus_at: Option<Instant>,
     advise_at: Time,
@@ -32,14 +32,14 @@ impl<'a> Running<'a> {
         master: Master,
         indexer: &'a mut Indexer,
         advice: &'a mut Advice,
-        lease: Option<&'a Lease>,
+        lease: Option<&'a LeaderLease>,
         needs_corpus_at: Option<Instant>,
     ) -> Self {
         Self { master, indexer, advice, lease, needs_corpus_at, advise_at: Time::ZERO }
     }
 
     fn has_lost_the_lease(&self, out: &mut Outbox) -> bool {
-        let Some(cause) = self.lease.and_then(Lease::why_expired) else { return false };
+        let Some(cause) = self.lease.and_then(LeaderLease::why_expired) else { return false };
         out.actions.push(Action::Exit(Exit::Deposed(cause)));
         true
     }

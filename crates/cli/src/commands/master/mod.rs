@@ -27,7 +27,7 @@ use reshuffle_shell::{
     Network,
     ledger::{
         FileLedger, LedgerThread, Storage,
-        etcd::{Candidate, Etcd, FolderCopy, Leadership, Lease},
+        etcd::{Candidate, Etcd, FolderCopy, LeaderLease, Leadership},
     },
 };
 use reshuffle_wire::{
@@ -183,7 +183,7 @@ impl MasterNode {
         found: Saved,
         recalled: Option<JobRecord>,
         storage: impl Storage,
-        lease: Option<&Lease>,
+        lease: Option<&LeaderLease>,
     ) -> Exit {
         let config = MasterConfig {
             id: MasterId(host::random() as u32),

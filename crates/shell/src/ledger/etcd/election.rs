@@ -16,7 +16,7 @@ use reshuffle_wire::{
 
 use super::{
     ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy,
-    lease::{LEASE, Lease},
+    lease::{LEASE, LeaderLease},
     runs::RunKeys,
 };
 
@@ -47,7 +47,7 @@ enum Failure {
 
 /// What the master that has the lease starts from.
 pub struct Leadership {
-    pub lease: Lease,
+    pub lease: LeaderLease,
     pub ledger: EtcdLedger,
     pub found: Saved,
     /// The folder's copy of the record, if etcd has lost that.
@@ -112,7 +112,7 @@ impl Candidate {
         if !self.led_last && self.blank_since.is_some_and(|since| since.elapsed() < LEASE) {
             return Ok(None);
         }
-        let lease = Lease::claim(&self.etcd, &self.name, self.launch, leader);
+        let lease = LeaderLease::claim(&self.etcd, &self.name, self.launch, leader);
         let Some(lease) = lease.map_err(Failure::EtcdUnavailable)? else { return Ok(None) };
         let (stored, found) = self.read()?;
         check(&found).map_err(Failure::Fatal)?;

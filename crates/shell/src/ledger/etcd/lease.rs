@@ -27,7 +27,7 @@ const OFFER_EVERY: Duration = Duration::from_secs(10);
 
 /// A lease in etcd, renewed by a thread of its own. Dropping it gives up the lead, so that a successor need
 /// not wait.
-pub struct Lease {
+pub struct LeaderLease {
     /// Random, because a wiped etcd counts its own numbers from the start again.
     pub id: u64,
     validity: Arc<Mutex<Validity>>,
@@ -42,7 +42,7 @@ struct Validity {
     last_failure: Option<String>,
 }
 
-impl Lease {
+impl LeaderLease {
     /// Makes `name` the leader, if `predecessor` still is, or there still is none.
     pub(super) fn claim(
         etcd: &Etcd,

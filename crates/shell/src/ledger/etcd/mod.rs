@@ -28,7 +28,7 @@ pub use self::{
     election::{Candidate, Leadership},
     folder_copy::FolderCopy,
     gateway::member_url,
-    lease::Lease,
+    lease::LeaderLease,
     runs::EtcdLedger,
 };
 
