@@ -46,7 +46,7 @@ struct Findings {
     advised_on: Vec<DiskLimit>,
 }
 
-enum Preparation {
+enum Readiness {
     Indexing,
     /// Completes "waiting for ...".
     Awaits(String),
@@ -128,9 +128,9 @@ impl Launch {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
                         match self.prepare(preparation, found, meeting.head.is_some())? {
-                            Preparation::Indexing => {}
-                            Preparation::Awaits(line) => awaited = Some(line),
-                            Preparation::Reached(stage) => {
+                            Readiness::Indexing => {}
+                            Readiness::Awaits(line) => awaited = Some(line),
+                            Readiness::Reached(stage) => {
                                 meeting.attendee.report(stage);
                                 to_prepare = None;
                             }
@@ -171,11 +171,11 @@ impl Launch {
         preparation: &Preparation,
         found: &mut Findings,
         is_head: bool,
-    ) -> Result<Preparation> {
+    ) -> Result<Readiness> {
         let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
-            return Ok(Preparation::Reached(Stage::Ready));
+            return Ok(Readiness::Reached(Stage::Ready));
         }
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
@@ -197,7 +197,7 @@ impl Launch {
             let is_unknown = request.origin.name.is_some()
                 && !earlier_jobs.iter().any(|it| request.names(it.origin.as_ref()));
             if is_unknown && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)? {
-                return Ok(Preparation::Awaits(awaited));
+                return Ok(Readiness::Awaits(awaited));
             }
             request.check_settings(&earlier_jobs)?;
             let index = move || launch.index(&roles, &earlier_jobs);
@@ -206,7 +206,7 @@ impl Launch {
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
         }
-        let Some(manifest) = &found.manifest else { return Ok(Preparation::Indexing) };
+        let Some(manifest) = &found.manifest else { return Ok(Readiness::Indexing) };
         let mut earlier_jobs = earlier_jobs.clone();
         earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
         let under = |recorded| Job::of(&self.args.job.resuming(recorded).spec(manifest));
@@ -214,7 +214,7 @@ impl Launch {
         if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
             && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)?
         {
-            return Ok(Preparation::Awaits(awaited));
+            return Ok(Readiness::Awaits(awaited));
         }
         let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
         // Only the head's own machine knows that the others' votes are real.
@@ -245,10 +245,10 @@ impl Launch {
         if roles.has_first_master() && self.args.has_etcd() {
             match self.look_in_etcd(job, preparation, &mut found.stranger)? {
                 Ok(found) => recorded = found,
-                Err(awaited) => return Ok(Preparation::Awaits(awaited)),
+                Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }
         }
-        Ok(Preparation::Reached(Stage::Prepared {
+        Ok(Readiness::Reached(Stage::Prepared {
             job,
             master_port: found.master_port,
             round: *round,
