@@ -23,9 +23,9 @@ use crate::{exchange::Exchange, mark::set_mark, wait::keep_waiting};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Tells the processes of one worker apart, since each makes its socket anew.
-pub(crate) type Incarnation = Option<(u64, i64, i64)>;
+pub(crate) type SocketStamp = Option<(u64, i64, i64)>;
 
-pub(crate) fn incarnation(socket: &Path) -> Incarnation {
+pub(crate) fn socket_stamp(socket: &Path) -> SocketStamp {
     fs::metadata(socket).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
 }
 
@@ -33,7 +33,7 @@ struct Note {
     socket: PathBuf,
     /// One for each rank that this process has asked as.
     holdings: Vec<Holding>,
-    told: Incarnation,
+    told: SocketStamp,
     /// Of those ranks, for a worker that restarts while this process is paused.
     marks: Vec<(LocalRank, UnixDatagram)>,
 }
@@ -88,7 +88,7 @@ pub(crate) fn note_request(socket: &Path, rank: LocalRank, portion: &Portion, me
 }
 
 /// The rank has been handed this, by that process of the worker or a later one.
-pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: Incarnation) {
+pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: SocketStamp) {
     let mut all = notes();
     let earlier = all.notes.extract_if(.., |it| it.socket == socket).next();
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
@@ -104,7 +104,7 @@ pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, t
 
 /// What to say first on a connection that has just been made: nothing, unless the worker has restarted.
 pub(crate) fn news_for(socket: &Path) -> Vec<Request> {
-    let now = incarnation(socket);
+    let now = socket_stamp(socket);
     let all = notes();
     let untold = all.notes.iter().filter(|it| it.socket == socket && it.told != now);
     untold.flat_map(|it| it.holdings.iter().cloned().map(Request::Holding)).collect()
@@ -115,7 +115,7 @@ fn watch() {
         thread::sleep(LOOK_EVERY);
         let sockets = Vec::from_iter(notes().notes.iter().map(|it| (it.socket.clone(), it.told)));
         for (socket, told) in sockets {
-            let now = incarnation(&socket);
+            let now = socket_stamp(&socket);
             let greet = || Exchange::new(&socket, String::new(), Some(LOOK_EVERY), &mut keep_waiting).greet();
             if now.is_some()
                 && now != told

@@ -102,7 +102,7 @@ impl Worker {
         let portion = portion.into();
         let exchange = Exchange::new(&self.socket, portion.to_string(), timeout, on_wait);
         holdings::note_request(&self.socket, self.rank, &portion, members.as_ref());
-        let (Portion { epoch, checkpoint }, asked) = (portion, holdings::incarnation(&self.socket));
+        let (Portion { epoch, checkpoint }, asked) = (portion, holdings::socket_stamp(&self.socket));
         let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (rank, early_start) = (self.rank, self.early_start);
         Slice::request(
