@@ -13,6 +13,7 @@
 
 mod ballot;
 mod holder;
+mod newtype;
 mod number;
 mod quorum;
 mod record;

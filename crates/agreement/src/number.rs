@@ -1,45 +1,22 @@
 //! Ballot numbers, and how a master picks its next one.
 
-use std::{fmt, num::ParseIntError, str::FromStr};
-
 use serde::{Deserialize, Serialize};
 
-macro_rules! number {
-    ($(#[$doc:meta])* $name:ident($integer:ty)) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        #[serde(transparent)]
-        pub struct $name(pub $integer);
+use crate::newtype;
 
-        impl fmt::Display for $name {
-            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-                self.0.fmt(f)
-            }
-        }
-
-        impl FromStr for $name {
-            type Err = ParseIntError;
-
-            fn from_str(text: &str) -> Result<Self, ParseIntError> {
-                text.parse().map(Self)
-            }
-        }
-    };
-}
-
-number! {
+newtype! {
     /// A launch of the job by `reshuffle run`. A later launch has a higher id, and zero stands for none.
     LaunchId(u64)
 }
-number! {
+newtype! {
     /// Rises when a ballot passes only by an operator's word, so that it outranks all that was done without one.
     Generation(u64)
 }
-number! {
+newtype! {
     /// One master's time as leader. It rises with each takeover, also across launches and generations.
     Term(u64)
 }
-number! {
+newtype! {
     /// Random for each start of a master, so that no two masters use the same ballot number.
     MasterId(u32)
 }

@@ -12,7 +12,7 @@ use reshuffle_shell::{
     Network, SenderThreads, operator,
     security::{Credentials, Security},
 };
-use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
+use reshuffle_wire::{access::Role, control::ToMaster, frame::Incarnation, status::Status};
 
 use crate::{
     job::Job,
@@ -85,7 +85,7 @@ impl Ledger for UnsavedLedger {
 
 fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> {
     let config = MasterConfig {
-        incarnation: 1,
+        incarnation: Incarnation(1),
         id: Default::default(),
         fresh_run: Default::default(),
         job: None,
@@ -106,7 +106,7 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
 
 fn run_sender(mut network: Network, job: Job, master_address: String) -> Result<()> {
     let config = SenderConfig {
-        identity: Identity { name: "s0".into(), incarnation: 1 },
+        identity: Identity { name: "s0".into(), incarnation: Incarnation(1) },
         job: None,
         masters: vec![master_address],
         corpus: job.spec.corpus,

@@ -103,7 +103,7 @@ impl Files {
 
     pub fn lease(&self) -> io::Result<Lease> {
         let mut lease = [0; 8];
-        self.lease.read_exact_at(&mut lease, 0).map(|()| Lease::from_le_bytes(lease))
+        self.lease.read_exact_at(&mut lease, 0).map(|()| Lease(u64::from_le_bytes(lease)))
     }
 }
 

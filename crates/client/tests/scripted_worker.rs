@@ -13,12 +13,12 @@ use std::{
 use reshuffle_client::{ClientError, Progress, Refusal, Slice, Worker, keep_waiting};
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{
-    local::{Entry, NO_LEASE, Request, Response, SliceHeader},
+    local::{Entry, Lease, NO_LEASE, Request, Response, SliceHeader},
     message,
 };
 use tempfile::TempDir;
 
-const LEASE: u64 = 7;
+const LEASE: Lease = Lease(7);
 const DATA: &[u8] = b"world..hello hello world";
 const SAMPLE: &[u8] = b"hello world";
 
@@ -36,8 +36,8 @@ impl Machine {
         self.0.path().join(name)
     }
 
-    fn write_lease(&self, lease: u64) {
-        fs::write(self.path("lease"), lease.to_le_bytes()).unwrap();
+    fn write_lease(&self, lease: Lease) {
+        fs::write(self.path("lease"), lease.0.to_le_bytes()).unwrap();
     }
 
     fn listing(&self, entry: Entry) -> Vec<Response> {

@@ -8,8 +8,8 @@ use reshuffle_plan::{Broadcast, Epoch, Fingerprint, Label, Mask, SampleId, Strea
 use reshuffle_wire::{
     ballot::ToHolder,
     block::Header,
-    control::{BallotNumber, Directive, FromMaster, Goal, MasterId, Order, Release, RunId, Term},
-    frame::Sharding,
+    control::{BallotNumber, Directive, FromMaster, Goal, GoalId, MasterId, Order, Release, RunId, Term},
+    frame::{Incarnation, Sharding},
     message,
     patch::Patch,
     record::{Decisions, JobRecord, seat_of},
@@ -65,7 +65,7 @@ impl Sum for Traffic {
 /// also told of the job and of every member.
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     let goal = Some(Goal {
-        id: 1,
+        id: GoalId(1),
         epoch,
         stream: Stream::Step,
         pace: Default::default(),
@@ -76,7 +76,8 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     let origin =
         JobRecord::origin(RunId(u128::MAX), Decisions::first(None, spec.clone(), job.members.clone()));
     let number = BallotNumber { term: Term(1), master: MasterId(u32::MAX), ..BallotNumber::default() };
-    let seats = (0..).zip(job.members.names()).map(|(folder, name)| (name.clone(), seat_of(folder, 0)));
+    let seats =
+        (0..).zip(job.members.names()).map(|(folder, name)| (name.clone(), seat_of(folder, Incarnation(0))));
     let founded = JobRecord { number, voters: Arc::new(seats.collect()), ..origin };
     let mut released = founded.clone();
     released.payload.release =
@@ -94,7 +95,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
             Order::Direct(commit.into()),
         ]
     };
-    let mut orders = vec![Order::StreamOver { goal: 1 }];
+    let mut orders = vec![Order::StreamOver { goal: GoalId(1) }];
     orders.extend(ballot(Some(&founded), &released, goal));
     if epoch == 0 {
         orders.extend(ballot(None, &founded, None));

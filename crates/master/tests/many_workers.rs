@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{
         BallotNumber, FromMaster, GoalProgress, MasterId, Order, RoleInfo, ToMaster, WorkerInfo, WorkerReport,
     },
+    frame::Incarnation,
     message::{self, LENGTH_BYTES},
     record::HolderSummary,
 };
@@ -95,7 +96,7 @@ impl Crowd {
         });
     }
 
-    fn greet(&mut self, worker: u64, incarnation: u32, holder: &HolderSummary) {
+    fn greet(&mut self, worker: u64, incarnation: Incarnation, holder: &HolderSummary) {
         let link = LinkId(self.held.len() as u64);
         self.held.push(holder.record.as_ref().map(|label| label.number));
         self.links[worker as usize] = link;
@@ -110,7 +111,7 @@ impl Crowd {
     }
 
     /// They come over 250 µs each, as real ones do.
-    fn greet_new_master(&mut self, incarnation: u32) {
+    fn greet_new_master(&mut self, incarnation: Incarnation) {
         let config = MasterConfig { id: MasterId(self.held.len() as u32), ..config(self.workers as usize) };
         let holder = self.saved();
         self.master = start_master(config, &self.ledger, self.now);
@@ -158,7 +159,7 @@ impl Crowd {
 /// Of rest, a release, one worker's restart, and a takeover.
 fn costs(workers: u64) -> [Cost; 4] {
     let mut crowd = Crowd::new(workers);
-    crowd.greet_new_master(1);
+    crowd.greet_new_master(Incarnation(1));
     crowd.report.roster_version = 1;
     crowd.settle();
     let of_rest = crowd.settle();
@@ -170,12 +171,12 @@ fn costs(workers: u64) -> [Cost; 4] {
 
     let link = crowd.links[7];
     crowd.call(|master, now, out| master.closed(now, link, out));
-    crowd.greet(7, 2, &crowd.saved());
+    crowd.greet(7, Incarnation(2), &crowd.saved());
     let of_restart = crowd.settle();
 
     let holder = crowd.saved();
     crowd.out.actions.clear();
-    crowd.greet_new_master(1);
+    crowd.greet_new_master(Incarnation(1));
     let of_takeover = crowd.settle();
     assert!(crowd.saved().promised.term > holder.promised.term);
     [of_rest, of_release, of_restart, of_takeover]

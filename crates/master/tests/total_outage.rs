@@ -23,7 +23,7 @@ fn only_the_sender_speaks(stage: &mut Stage, ticks: usize) {
 
 /// The sender's latest goal, and whether it has been given segments of that.
 fn senders_work(stage: &Stage) -> (GoalId, bool) {
-    stage.orders_to(SENDER).fold((0, false), |work, order| match order {
+    stage.orders_to(SENDER).fold((GoalId(0), false), |work, order| match order {
         Order::StartGoal { goal, .. } => (goal.id, false),
         Order::SendSegments { .. } => (work.0, true),
         _ => work,
@@ -46,7 +46,7 @@ fn stream_under_way() -> Stage {
     }
     stage.greet(SENDER, "s0", RoleInfo::Sender { corpus: [0; 32] });
     WORKERS.into_iter().for_each(|worker| report(&mut stage, worker));
-    assert_eq!(senders_work(&stage), (1, true));
+    assert_eq!(senders_work(&stage), (GoalId(1), true));
     stage
 }
 
@@ -55,11 +55,11 @@ fn the_stream_rests_however_long_all_are_gone_and_begins_again_once_they_have_re
     let mut stage = stream_under_way();
     // Longer than an eviction takes.
     only_the_sender_speaks(&mut stage, 3500);
-    assert_eq!(senders_work(&stage), (2, false));
+    assert_eq!(senders_work(&stage), (GoalId(2), false));
     report(&mut stage, WORKERS[0]);
-    assert_eq!(senders_work(&stage), (2, false));
+    assert_eq!(senders_work(&stage), (GoalId(2), false));
     report(&mut stage, WORKERS[1]);
-    assert_eq!(senders_work(&stage), (2, true));
+    assert_eq!(senders_work(&stage), (GoalId(2), true));
 }
 
 #[test]
@@ -67,14 +67,14 @@ fn one_that_never_comes_back_is_not_waited_for_for_ever() {
     let mut stage = stream_under_way();
     only_the_sender_speaks(&mut stage, 500);
     (0..20).for_each(|_| report(&mut stage, WORKERS[0]));
-    assert_eq!(senders_work(&stage), (2, true));
+    assert_eq!(senders_work(&stage), (GoalId(2), true));
 }
 
 #[test]
 fn the_stream_goes_on_while_one_is_left() {
     let mut stage = stream_under_way();
     (0..100).for_each(|_| report(&mut stage, WORKERS[0]));
-    assert_eq!(senders_work(&stage), (1, true));
+    assert_eq!(senders_work(&stage), (GoalId(1), true));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_new_sender_gets_long_needs_at_its_own_pace_and_no_work_before_it_has_them_a
     let mut stage = stream_under_way();
     let needs = Needs { lacks: (0..300_000).collect(), ..Needs::NO_EXCEPTIONS };
     for worker in WORKERS {
-        stage.say(worker, &ToMaster::Needs { goal: 1, needs: needs.clone() });
+        stage.say(worker, &ToMaster::Needs { goal: GoalId(1), needs: needs.clone() });
     }
     stage.say(SENDER, &ToMaster::Sender(SenderReport::default()));
     let new = LinkId(10);
@@ -108,7 +108,8 @@ fn senders_that_fail_in_turn_at_different_files_skip_them_and_keep_their_work_wh
         let problem = problem.map(String::from);
         let report = SenderReport { reaches_a_relay: true, problem, reads_on, ..SenderReport::default() };
         stage.say(link, &ToMaster::Sender(report));
-        let progress = Some(GoalProgress { goal: 1, segment_limit: SEGMENTS, ..GoalProgress::default() });
+        let progress =
+            Some(GoalProgress { goal: GoalId(1), segment_limit: SEGMENTS, ..GoalProgress::default() });
         for worker in WORKERS {
             stage.say(worker, &ToMaster::Worker(WorkerReport { progress, ..asking() }));
         }

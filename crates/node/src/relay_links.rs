@@ -319,11 +319,12 @@ impl<S: Default> RelayLinks<S> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use reshuffle_wire::frame::Incarnation;
 
     /// If the relay twice hangs up so long after a ping.
     fn tries_small_packets(unanswered_for: Duration) -> bool {
         let (mut links, out, mut now) = (RelayLinks::<()>::default(), &mut Outbox::default(), Time::ZERO);
-        links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], out);
+        links.list(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }], out);
         for link in [1, 2].map(LinkId) {
             links.poll(now, out, || ToRelay::Ping, |_| true);
             links.heard(now, link).unwrap();

@@ -106,14 +106,14 @@ struct Slice(client::Slice);
 #[pymethods]
 impl Slice {
     #[staticmethod]
-    fn reopen(py: Python, socket: PathBuf, lease: Lease) -> PyResult<Self> {
+    fn reopen(py: Python, socket: PathBuf, lease: u64) -> PyResult<Self> {
         let timeout = Some(client::Slice::READ_TIMEOUT);
-        blocking(py, None, |on_wait| client::Slice::reopen(&socket, lease, timeout, on_wait)).map(Self)
+        blocking(py, None, |on_wait| client::Slice::reopen(&socket, Lease(lease), timeout, on_wait)).map(Self)
     }
 
     #[getter]
-    fn lease(&self) -> Lease {
-        self.0.lease()
+    fn lease(&self) -> u64 {
+        self.0.lease().0
     }
 
     #[getter]

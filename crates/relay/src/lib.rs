@@ -77,7 +77,7 @@ pub struct Relay {
 impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
-            workers: Workers::new(config.identity.incarnation.into(), config.memory),
+            workers: Workers::new(config.identity.incarnation.0.into(), config.memory),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             address: config.address,
             job: None,

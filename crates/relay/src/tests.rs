@@ -1,6 +1,7 @@
 use reshuffle_node::{Action, relay_links::RelayLinks};
 use reshuffle_wire::{
     control::{BallotNumber, RelayAddress},
+    frame::Incarnation,
     message::LENGTH_BYTES,
     relay::{Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
     repair::RepairRequest,
@@ -18,7 +19,7 @@ fn relay() -> Relay {
 }
 
 fn relay_within(memory: Memory) -> Relay {
-    let identity = Identity { name: "r0".into(), incarnation: 1 };
+    let identity = Identity { name: "r0".into(), incarnation: Incarnation(1) };
     Relay::new(RelayConfig { identity, job: None, masters: vec!["m0".into()], address: "r0".into(), memory })
 }
 
@@ -29,7 +30,7 @@ fn withdrawn_bursts_free_the_window_and_only_they_do_not_cross() {
     let envelope = |purpose| Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 };
     let burst = |purpose| ToRelay::Burst(envelope(purpose));
     for link in [ours, other] {
-        relay.senders.add(now, link, 2);
+        relay.senders.add(now, link, Incarnation(2));
         for purpose in [Purpose::Stream, Purpose::Fetch, Purpose::Stream] {
             relay
                 .receive_from_sender(now, link, burst(purpose), message.clone(), &mut Outbox::default())
@@ -125,7 +126,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
     let mut relay = relay();
     let (link, now) = (LinkId(1), Time::ZERO);
     // A sender's last burst may reach past the window's end.
-    relay.senders.add(now, link, 2);
+    relay.senders.add(now, link, Incarnation(2));
     relay.senders.get(link).unwrap().received_bytes = MAX_UNCONFIRMED_BYTES + 1;
     let mut send = |purpose| {
         let burst = ToRelay::Burst(Envelope { to: Receivers::Everybody, purpose, payload_bytes: 0 });
@@ -141,7 +142,7 @@ fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
     relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }));
     (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}"), None));
-    relay.senders.add(now, sender, 2);
+    relay.senders.add(now, sender, Incarnation(2));
     let mut message = frames_head((256 << 10) - frames_head(0).len());
     message.resize(256 << 10, 0);
     for message in vec![Bytes::from(message); 64] {
@@ -166,7 +167,7 @@ fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
         assert!(wake <= now + REPORT_HINDERED_EVERY);
         now = wake;
     }
-    relay.senders.add(now, SENDER, 2);
+    relay.senders.add(now, SENDER, Incarnation(2));
     relay.poll(now + REPORT_HINDERED_EVERY, out);
     assert!(!reports_hindered(out));
 }
@@ -211,7 +212,7 @@ fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hun
 
 const SENDER: LinkId = LinkId(1);
 const WORKER: LinkId = LinkId(2);
-const BLOCK: BlockId = BlockId { sender: 2, number: 7 };
+const BLOCK: BlockId = BlockId { sender: Incarnation(2), number: 7 };
 
 fn relay_with_a_sender_and_a_worker() -> Relay {
     let mut relay = relay();
@@ -293,8 +294,11 @@ fn a_probe_is_answered_behind_the_stream_even_if_more_of_that_comes_after_it() {
 #[test]
 fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
     let (mut relay, mut links) = (relay(), RelayLinks::<()>::default());
-    links.list(vec![RelayAddress { address: "r0".into(), incarnation: 1 }], &mut Outbox::default());
-    relay.senders.add(Time::ZERO, SENDER, 2);
+    links.list(
+        vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }],
+        &mut Outbox::default(),
+    );
+    relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
     let (sender_out, out) = (&mut Outbox::default(), &mut Outbox::default());
     // The relay's own dials must not be given the sender's link.
     (0..2).for_each(|_| _ = out.dial_master("m0"));
@@ -322,7 +326,7 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
 fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
     let (mut senders, failing, worker) = (Senders::default(), LinkId(1), LinkId(9));
     for link in [failing, LinkId(2)] {
-        senders.add(Time::ZERO, link, link.0 as u32);
+        senders.add(Time::ZERO, link, Incarnation(link.0 as u32));
     }
     let goes_to_the_failing_one = |_: &u32| {
         let (sender, ticket) = senders.open_fetch(worker, 0).unwrap();
@@ -337,7 +341,7 @@ fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
 fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
     let mut senders = Senders::default();
     for link in [1, 2] {
-        senders.add(Time::ZERO, LinkId(link), link as u32);
+        senders.add(Time::ZERO, LinkId(link), Incarnation(link as u32));
     }
     let ask = |worker| {
         let (sender, ticket) = senders.open_fetch(LinkId(worker), 0).unwrap();

@@ -234,8 +234,9 @@ mod tests {
 
     #[test]
     fn idle_relays_take_turns_and_one_with_a_queue_is_passed_over() {
-        let (transport, out) = (&mut RelayTransport::new(1), &mut Outbox::default());
-        let relays = (0..3).map(|number| RelayAddress { address: format!("r{number}"), incarnation: number });
+        let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
+        let relays = (0..3)
+            .map(|number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) });
         transport.obey(Order::Relays(relays.collect()), out);
         transport.poll(Time::ZERO, &JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1)), out);
         let (stalled, mut bursts) = (LinkId(1), [1, 2, 3].map(|link| (LinkId(link), 0)));

@@ -59,7 +59,7 @@ impl UnicastTransport {
     pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
         Self {
             listener: Listener::open(out),
-            links: WorkerLinks::new(job, Workers::new(incarnation.into(), memory)),
+            links: WorkerLinks::new(job, Workers::new(incarnation.0.into(), memory)),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
             waiting_bytes: 0,

@@ -23,10 +23,10 @@ use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 use reshuffle_wire::{
     block::Block,
     control::{
-        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, Term,
+        EarlyStart, FromMaster, Goal, GoalId, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, Term,
         ToMaster,
     },
-    frame::{BlockId, frames},
+    frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES, Message},
     pool::Pool,
     relay::{FetchList, FromRelay, Purpose, ToRelay},
@@ -143,8 +143,8 @@ impl Rig {
         let label = Label::of(0, "", &bytes);
         let (reads, is_down, damaged) = Default::default();
         let corpus = Arc::new(CountingCorpus { label, bytes, reads, is_down, damaged });
-        let (identity, tasks) = (Identity { name: "s0".into(), incarnation: 1 }, Rc::default());
-        let pool = AtOnce { encoder: Encoder::new(corpus.clone(), 1), tasks: Rc::clone(&tasks) };
+        let (identity, tasks) = (Identity { name: "s0".into(), incarnation: Incarnation(1) }, Rc::default());
+        let pool = AtOnce { encoder: Encoder::new(corpus.clone(), Incarnation(1)), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
         let config = SenderConfig {
             job: None,
@@ -166,7 +166,7 @@ impl Rig {
 
         let spec = Box::new(JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes));
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
-        let relays = vec![RelayAddress { address: "r0".into(), incarnation: 2 }];
+        let relays = vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(2) }];
         for order in [Order::Welcome { job: None, spec, link }, Order::Relays(relays)] {
             rig.say(MASTER, &FromMaster { term: Term(1), order });
         }
@@ -256,7 +256,7 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
-        let block = BlockId { sender: 1, number };
+        let block = BlockId { sender: Incarnation(1), number };
         let request = RepairRequest { block, missing: vec![0], parity_from: 0 };
         let mut replies = rig.replies(RELAY, &FromRelay::Repair { from: 7, request });
         assert_eq!(replies.pop(), Some(ToRelay::Repaired { asker: 7, block }));
@@ -268,7 +268,7 @@ fn send(segments: Range<u32>) -> Order {
     Order::SendSegments { segments, is_urgent: false, skips_unreadable: false }
 }
 
-fn pursue(id: u64, epoch: u64) -> Order {
+fn pursue(id: GoalId, epoch: u64) -> Order {
     let members = Membership::numbered(1).unwrap();
     Order::StartGoal {
         goal: Goal {
@@ -287,28 +287,28 @@ fn pursue(id: u64, epoch: u64) -> Order {
 #[test]
 fn bursts_that_have_yet_to_cross_are_withdrawn_only_on_turning_to_another_epoch() {
     let mut rig = Rig::on_a_lossy_link();
-    rig.order(pursue(1, 1001));
+    rig.order(pursue(GoalId(1), 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
     let sent = rig.order(send(0..SEGMENTS / 8));
     assert!(matches!(sent[..], [ToRelay::CountTowards { serial: 4 }, ToRelay::Burst(_), ..]));
-    assert!(rig.order(pursue(2, 1001)).is_empty());
-    assert!(matches!(rig.order(pursue(3, 5))[..], [ToRelay::Withdraw]));
+    assert!(rig.order(pursue(GoalId(2), 1001)).is_empty());
+    assert!(matches!(rig.order(pursue(GoalId(3), 5))[..], [ToRelay::Withdraw]));
 }
 
 #[test]
 fn bursts_are_withdrawn_when_the_master_takes_their_segments_back() {
     let mut rig = Rig::on_a_lossy_link();
-    rig.order(pursue(1, 1001));
+    rig.order(pursue(GoalId(1), 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
     rig.order(send(0..SEGMENTS / 8));
-    assert!(matches!(rig.order(pursue(1, 1001))[..], [ToRelay::Withdraw]));
+    assert!(matches!(rig.order(pursue(GoalId(1), 1001))[..], [ToRelay::Withdraw]));
 }
 
 #[test]
 fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     let mut rig = Rig::on_a_lossy_link();
     rig.tasks.borrow_mut().held_plans = Some(Vec::new());
-    rig.order(pursue(1, 1001));
+    rig.order(pursue(GoalId(1), 1001));
     rig.order(Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS });
     assert_eq!(rig.order(send(0..SEGMENTS / 8)), []);
 
@@ -318,7 +318,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
     assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
-    rig.order(pursue(2, 5));
+    rig.order(pursue(GoalId(2), 5));
     let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), ..Needs::NOTHING };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
     assert_eq!(rig.order(send(0..SEGMENTS)), []);
@@ -465,9 +465,9 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
         let wanted = FetchList { samples: samples.collect(), span: None, is_urgent: false };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
-    assert_eq!(rig.order(pursue(1, 5)), []);
+    assert_eq!(rig.order(pursue(GoalId(1), 5)), []);
 
-    let mut early = pursue(2, 5);
+    let mut early = pursue(GoalId(2), 5);
     let Order::StartGoal { goal, .. } = &mut early else { unreachable!() };
     goal.early_start = Some(EarlyStart::Asked);
     assert_eq!(rig.order(early), [1, 2, 3].map(|ticket| ToRelay::Fetched { ticket }));
@@ -545,7 +545,7 @@ impl Rig {
 }
 
 fn pursue_early() -> [Order; 2] {
-    let mut early = pursue(2, 5);
+    let mut early = pursue(GoalId(2), 5);
     let Order::StartGoal { goal, .. } = &mut early else { unreachable!() };
     goal.early_start = Some(EarlyStart::Released);
     [early, Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS }]
@@ -603,7 +603,11 @@ fn a_sender_that_may_skip_reads_on_after_errors_but_gives_that_up_in_an_outage()
     let mut rig = Rig::on_a_lossy_link();
     rig.corpus.is_down.store(true, Ordering::Relaxed);
     let skipping = Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false, skips_unreadable: true };
-    rig.obey_all([pursue(1, 5), Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS }, skipping]);
+    rig.obey_all([
+        pursue(GoalId(1), 5),
+        Order::WorkerNeeds { worker: 0, needs: Needs::NO_EXCEPTIONS },
+        skipping,
+    ]);
     for (seconds, reads_on) in [(3, true), (8, false)] {
         assert!(rig.wait(seconds).1.is_some());
         rig.now += Duration::from_secs(1);

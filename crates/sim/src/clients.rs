@@ -131,7 +131,7 @@ impl Trainer {
                 return;
             };
             let may_read =
-                std::mem::take(&mut reading.located) || self.config.folder.lease.load(Relaxed) == lease;
+                std::mem::take(&mut reading.located) || self.config.folder.lease.load(Relaxed) == lease.0;
             let extents = entry.extents.as_ref().filter(|_| may_read);
             let bytes = extents.and_then(|extents| self.config.folder.disk.read_extents(extents));
             if bytes.is_none_or(|bytes| blake3::hash(&bytes) != entry.hash) {

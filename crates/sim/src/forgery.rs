@@ -4,6 +4,7 @@ use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::{Generation, MasterId, Release, RoleInfo, Term, ToMaster, WorkerInfo},
+    frame::Incarnation,
     record::JobHolder,
 };
 
@@ -29,7 +30,7 @@ impl World {
         let (job, role) = (record.payload.name.clone(), RoleInfo::Worker(WorkerInfo::default()).into());
         let holder = JobHolder::new(promised, record);
         let (term_seen, name) = (holder.promised().term, "liar".into());
-        let hello = ToMaster::Hello { job, term_seen, name, incarnation: 0, role };
+        let hello = ToMaster::Hello { job, term_seen, name, incarnation: Incarnation(0), role };
         self.run_impostor(Impostor::new(hello, holder), master, until);
     }
 }

@@ -13,6 +13,7 @@ use reshuffle_sender::SenderConfig;
 use reshuffle_store::OpenError;
 use reshuffle_wire::{
     control::{MasterId, RunId},
+    frame::Incarnation,
     local::{LocalRank, NO_LEASE},
 };
 use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
@@ -43,7 +44,7 @@ impl Scenario {
     pub fn master_config(&self, master: Host, random: &mut Random) -> MasterConfig {
         let link = self.link.clone();
         MasterConfig {
-            incarnation: random.any() as u32,
+            incarnation: Incarnation(random.any() as u32),
             id: MasterId(random.any() as u32),
             fresh_run: RunId(random.any().into()),
             job: self.job.clone(),
@@ -88,13 +89,13 @@ impl Scenario {
         pool: Box<dyn DiskPool>,
     ) -> Result<Worker, OpenError> {
         let lease = folder.lease.clone();
-        lease.store(NO_LEASE, Relaxed);
-        let write_lease = Arc::new(move |value| {
+        lease.store(NO_LEASE.0, Relaxed);
+        let write_lease = Arc::new(move |Lease(value)| {
             lease.store(value, Relaxed);
             true
         });
         let config = WorkerConfig {
-            fresh_store_identity: u64::from(identity.incarnation) + 1,
+            fresh_store_identity: u64::from(identity.incarnation.0) + 1,
             identity,
             job: self.job.clone(),
             masters: self.master_addresses(),
@@ -121,7 +122,8 @@ impl World {
     pub fn start(&mut self, host: Host) -> Verdict {
         self.note(format_args!("{host} starts"));
         self.judge.started(host, &self.scenario);
-        let identity = Identity { name: host.to_string(), incarnation: self.random.any() as u32 };
+        let identity =
+            Identity { name: host.to_string(), incarnation: Incarnation(self.random.any() as u32) };
         let (scenario, random) = (&self.scenario, self.random.fork());
         let machine: Box<dyn Machine> = match host {
             Host::Master(_) => {

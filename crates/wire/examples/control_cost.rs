@@ -15,9 +15,10 @@ use reshuffle_plan::{JobSpec, Membership, Needs, SchemeKind, SizeProfile, Stream
 use reshuffle_wire::{
     ballot::ToHolder,
     control::{
-        BallotNumber, Directive, FromMaster, Goal, GoalProgress, Order, Release, RunId, Term, ToMaster,
-        WorkerReport,
+        BallotNumber, Directive, FromMaster, Goal, GoalId, GoalProgress, Order, Release, RunId, Term,
+        ToMaster, WorkerReport,
     },
+    frame::Incarnation,
     message::{self, LENGTH_BYTES, Message},
     patch::Patch,
     record::{Decisions, JobRecord, seat_of},
@@ -29,7 +30,7 @@ const SAMPLES: u32 = 18_000_000;
 fn main() {
     let order = |order| FromMaster { term: Term(3), order };
     let goal = Some(Goal {
-        id: 400,
+        id: GoalId(400),
         epoch: 400,
         stream: Stream::Step,
         pace: Default::default(),
@@ -47,8 +48,9 @@ fn main() {
         classes: Default::default(),
     };
     let members = Membership::numbered(1000).unwrap();
-    let voters =
-        Arc::new((0..).zip(members.names()).map(|(it, name)| (name.clone(), seat_of(it, 0))).collect());
+    let voters = Arc::new(
+        (0..).zip(members.names()).map(|(it, name)| (name.clone(), seat_of(it, Incarnation(0)))).collect(),
+    );
     let number = BallotNumber { term: Term(3), count: 400, ..BallotNumber::default() };
     let base = JobRecord {
         number,
@@ -60,7 +62,7 @@ fn main() {
     let patch = |base| Arc::new(Patch::between(base, &released));
     let directive = Directive { record: Some(patch(Some(&released))), goal, checkpoint: None };
     let progress =
-        GoalProgress { goal: 400, segment_limit: 1024, slice_samples: 18_000, ..Default::default() };
+        GoalProgress { goal: GoalId(400), segment_limit: 1024, slice_samples: 18_000, ..Default::default() };
     let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
     let wiped = Needs { lacks: (0..SAMPLES).step_by(500).collect(), ..Needs::NO_EXCEPTIONS };
 
@@ -75,7 +77,7 @@ fn main() {
         &order(Order::Welcome { job: None, spec: spec.into(), link: Default::default() }),
     );
     row("a worker's report", &ToMaster::Worker(report));
-    row("a wiped worker's needs", &ToMaster::Needs { goal: 400, needs: wiped });
+    row("a wiped worker's needs", &ToMaster::Needs { goal: GoalId(400), needs: wiped });
 }
 
 fn row<M: Message + Serialize + DeserializeOwned>(name: &str, message: &M) {

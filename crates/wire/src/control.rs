@@ -8,6 +8,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use reshuffle_agreement::newtype;
 pub use reshuffle_agreement::{BallotNumber, Generation, LaunchId, MasterId, RunId, Seal, Term};
 use reshuffle_plan::{
     Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
@@ -30,8 +31,10 @@ pub use crate::{
 /// How long a master tries to have a change of membership confirmed, before it answers that it has not.
 pub const CONFIRM_WITHIN: Duration = Duration::from_secs(10);
 
-/// Numbers a master's goals, so that a report on an old goal is never taken for the present one.
-pub type GoalId = u64;
+newtype! {
+    /// Numbers a master's goals, so that a report on an old goal is never taken for the present one.
+    GoalId(u64)
+}
 
 /// The epoch that the link is working towards, for the roster's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

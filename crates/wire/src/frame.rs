@@ -13,6 +13,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Buf;
+use reshuffle_agreement::newtype;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -36,9 +37,11 @@ const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYT
 const MIN_SHARD_LIMIT: u8 = 6;
 const SHARD_LIMIT_SHIFT: u32 = 24;
 
-/// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
-/// for its old self.
-pub type Incarnation = u32;
+newtype! {
+    /// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
+    /// for its old self.
+    Incarnation(u32)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
@@ -140,7 +143,7 @@ impl<'a> Frame<'a> {
         } else {
             let length = sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT;
             out.extend(shard.to_le_bytes());
-            out.extend([block.sender, block.number, length].map(u32::to_le_bytes).as_flattened());
+            out.extend([block.sender.0, block.number, length].map(u32::to_le_bytes).as_flattened());
         }
         out.extend_from_slice(content);
         let frame = &mut out[start..];
@@ -159,7 +162,7 @@ impl<'a> Frame<'a> {
         let mut word = || fields.try_get_u32_le().ok();
         let (block, length, shard) = match lead.checked_sub(SINGLE_FRAME) {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
-            None => (BlockId { sender: word()?, number: word()? }, word()? as usize, lead),
+            None => (BlockId { sender: Incarnation(word()?), number: word()? }, word()? as usize, lead),
         };
         let block_bytes = length % (1 << SHARD_LIMIT_SHIFT);
         let sharding = match (length >> SHARD_LIMIT_SHIFT) as u8 {
@@ -214,7 +217,7 @@ mod tests {
         for (block_bytes, header_bytes) in [(1, 7), (MAX_SHARD_BYTES, 7), (MAX_SHARD_BYTES + 1, 19)] {
             let (sharding, mut bytes) = (Sharding::of(block_bytes), Vec::new());
             let content = vec![9; sharding.bytes_of(0)];
-            Frame::write(&mut bytes, BlockId { sender: 1, number: 2 }, sharding, 0, &content);
+            Frame::write(&mut bytes, BlockId { sender: Incarnation(1), number: 2 }, sharding, 0, &content);
             let frame = Frame::read(&bytes).unwrap();
             assert!(frame.is_intact() && frame.sharding == sharding && frame.content() == content);
             assert_eq!(bytes.len(), header_bytes + content.len());

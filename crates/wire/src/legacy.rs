@@ -10,6 +10,7 @@ use reshuffle_plan::{JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
+    control::GoalId,
     job_state::{Course, EffectiveLaunch, Release, Roster},
     record::{Decisions, JobHolder, JobRecord},
     shared_link::LinkSettings,
@@ -141,7 +142,7 @@ impl OldState {
         let record =
             JobRecord { number, voters: Arc::new(voters), ..JobRecord::origin(RunId(run.into()), decisions) };
         let holder = JobHolder::new(BallotNumber { term, ..number }, record);
-        (holder, Course { serial, term, goal: 0, jump, is_filling })
+        (holder, Course { serial, term, goal: GoalId(0), jump, is_filling })
     }
 
     fn serial(&self) -> u64 {

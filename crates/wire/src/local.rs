@@ -7,6 +7,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use reshuffle_agreement::newtype;
 use reshuffle_plan::{Checkpoint, Classes, Epoch, JobId, Membership, Portion};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -17,12 +18,14 @@ use crate::{
     version,
 };
 
-/// Names one readable slice. The lease file holds the current one as eight little-endian bytes, or
-/// [`NO_LEASE`], so a reader learns without a round trip that its slice has been given up. A lease
-/// keeps its value when the worker restarts.
-pub type Lease = u64;
+newtype! {
+    /// Names one readable slice. The lease file holds the current one as eight little-endian bytes, or
+    /// [`NO_LEASE`], so a reader learns without a round trip that its slice has been given up. A lease
+    /// keeps its value when the worker restarts.
+    Lease(u64)
+}
 
-pub const NO_LEASE: Lease = 0;
+pub const NO_LEASE: Lease = Lease(0);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

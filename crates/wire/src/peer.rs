@@ -8,6 +8,7 @@
 //!
 //! Neither trusts the other. A block is used only if its label has the fingerprint that a sender gave for it.
 
+use reshuffle_agreement::newtype;
 use reshuffle_plan::{JobId, SampleId};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +32,10 @@ pub struct PeerSettings {
     pub bits_per_second: Option<u64>,
 }
 
-/// A hash of the last release, the goal's epoch and its members. Workers with the same agree on who owes what.
-pub type ExchangeId = u64;
+newtype! {
+    /// A hash of the last release, the goal's epoch and its members. Workers with the same agree on who owes what.
+    ExchangeId(u64)
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToPeer {

@@ -136,5 +136,5 @@ pub fn seat_of(folder_secret: u64, incarnation: Incarnation) -> Seat {
         );
         u64::from_le_bytes(hash.as_chunks().0[0])
     };
-    Seat { folder: FolderMark(mark(&[])), process: ProcessMark(mark(&incarnation.to_le_bytes()) as u32) }
+    Seat { folder: FolderMark(mark(&[])), process: ProcessMark(mark(&incarnation.0.to_le_bytes()) as u32) }
 }

@@ -2,8 +2,10 @@
 
 use reshuffle_plan::{JobId, Stream};
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, GoalProgress, Order, RoleInfo, Term, ToMaster, WorkerReport},
-    frame::{BlockId, Frame, Sharding, frames},
+    control::{
+        Directive, FromMaster, Goal, GoalId, GoalProgress, Order, RoleInfo, Term, ToMaster, WorkerReport,
+    },
+    frame::{BlockId, Frame, Incarnation, Sharding, frames},
     local::{Request, Response},
     message::{self, DecodeError, LENGTH_BYTES, Malformed, Message},
     relay::ToRelay,
@@ -45,17 +47,17 @@ fn with_checksum(mut body: Vec<u8>) -> Vec<u8> {
 
 fn hello() -> ToMaster {
     let role = RoleInfo::Relay { address: "head:1".into() }.into();
-    ToMaster::Hello { job: None, term_seen: Term(3), name: "r0".into(), incarnation: 7, role }
+    ToMaster::Hello { job: None, term_seen: Term(3), name: "r0".into(), incarnation: Incarnation(7), role }
 }
 
 fn report() -> WorkerReport {
-    let progress = Some(GoalProgress { goal: 9, held_samples: 5, ..Default::default() });
+    let progress = Some(GoalProgress { goal: GoalId(9), held_samples: 5, ..Default::default() });
     WorkerReport { asking: Some(4), progress, ..Default::default() }
 }
 
 fn directive() -> FromMaster {
     let goal = Some(Goal {
-        id: 2,
+        id: GoalId(2),
         epoch: 3,
         stream: Stream::Fill,
         pace: Default::default(),
@@ -130,14 +132,14 @@ fn another_version_is_recognised_whatever_follows_it() {
     check(hello(), version::NODES);
     check(directive(), version::NODES);
     check(ToRelay::hello_worker(JobId([1; 16]), "w0".into(), None), version::NODES);
-    check(ToRelay::hello_sender(JobId([1; 16]), 7), version::NODES);
+    check(ToRelay::hello_sender(JobId([1; 16]), Incarnation(7)), version::NODES);
     check(Request::Identify, version::TRAINERS);
     check(Response::Entries(Vec::new()), version::TRAINERS);
 }
 
 #[test]
 fn a_hello_to_a_relay_cannot_hide_its_version_behind_a_padded_tag() {
-    let body = body_of(&ToRelay::hello_sender(JobId([1; 16]), 7));
+    let body = body_of(&ToRelay::hello_sender(JobId([1; 16]), Incarnation(7)));
     let padded = [&[0x80, 0, version::NODES.version + 1], &body[HEADER_BYTES..]].concat();
     assert_eq!(message::decode::<ToRelay>(&padded), Err(Malformed("hello").into()));
 }

@@ -507,6 +507,6 @@ impl EpochState {
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
         let named = (self.spec.id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
-        release.members.contains(&self.name).then(|| XxHash3_64::oneshot(&named).max(NO_LEASE + 1))
+        release.members.contains(&self.name).then(|| Lease(XxHash3_64::oneshot(&named).max(NO_LEASE.0 + 1)))
     }
 }

@@ -127,7 +127,7 @@ impl NeedsReporter {
             return None;
         }
         let needs = cache.needs();
-        tracing::debug!(goal, lacks = needs.lacks.len(), verified_until, "sending needs");
+        tracing::debug!(goal = goal.0, lacks = needs.lacks.len(), verified_until, "sending needs");
         Some((goal, needs))
     }
 

@@ -10,10 +10,11 @@ use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
     control::{
-        BallotNumber, Directive, EarlyStart, FromMaster, Goal, Order, RelayAddress, Release, RoleInfo,
-        Roster, RunId, Term, ToMaster, WorkerReport,
+        BallotNumber, Directive, EarlyStart, FromMaster, Goal, GoalId, Order, RelayAddress, Release,
+        RoleInfo, Roster, RunId, Term, ToMaster, WorkerReport,
     },
-    local::{Holding, LocalRank, Refusal, Request, Response},
+    frame::Incarnation,
+    local::{Holding, Lease, LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
     patch::Patch,
     record::{Decisions, JobRecord, seat_of},
@@ -26,7 +27,7 @@ const TRAINER: LinkId = LinkId(1000);
 const SAMPLES: u32 = 4;
 fn to_epoch_8() -> Option<Goal> {
     Some(Goal {
-        id: 1,
+        id: GoalId(1),
         epoch: 8,
         stream: Stream::Step,
         pace: Default::default(),
@@ -91,7 +92,7 @@ impl Stage {
         let mut config = WorkerConfig {
             launch: None,
             job: None,
-            identity: Identity { name: "w0".into(), incarnation: 1 },
+            identity: Identity { name: "w0".into(), incarnation: Incarnation(1) },
             masters: vec!["m0".into()],
             disk: Default::default(),
             memory: Memory { bytes: 1 << 33 },
@@ -302,7 +303,7 @@ fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_
         stage.welcome();
         let first = Roster::first(Membership::numbered(4).unwrap());
         let shrunk = Roster { version: 2, members: Membership::numbered(1).unwrap(), ..first.clone() };
-        let fill = to_epoch_8().map(|goal| Goal { id: 2, stream: Stream::Fill, ..goal });
+        let fill = to_epoch_8().map(|goal| Goal { id: GoalId(2), stream: Stream::Fill, ..goal });
         for (roster, goal) in [(shrunk, fill), (first, goal)] {
             stage.direct(Some(roster), None, goal);
         }
@@ -450,11 +451,11 @@ fn fetches_stay_small_in_an_early_start_while_a_new_master_has_named_no_goal() {
         early_start,
         ..goal
     }));
-    stage.order(Order::StreamOver { goal: 1 });
-    stage.order(Order::FetchTheRest { goal: 1 });
+    stage.order(Order::StreamOver { goal: GoalId(1) });
+    stage.order(Order::FetchTheRest { goal: GoalId(1) });
 
     stage.welcome();
-    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
     let relay = stage.last_dialled(Role::Relay);
     stage.say(relay, &FromRelay::Probed { number: 0 });
     let fetches = stage.sent_on(relay).filter_map(|body| match message::decode(body) {
@@ -679,7 +680,7 @@ fn a_process_left_from_another_job_or_run_does_not_speak_for_the_trainers() {
     const NOTEBOOK: LinkId = LinkId(1001);
     let (stage, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
     let [later, as_late] = [50, 2].map(|serial| stage.of_an_earlier_run(&holding, serial));
-    for stale in [Holding { lease: 7, ..later.clone() }, later, as_late] {
+    for stale in [Holding { lease: Lease(7), ..later.clone() }, later, as_late] {
         for order in [[&stale, &holding], [&holding, &stale]] {
             let mut stage = Stage::in_epoch_8(&disk_with_the_corpus());
             order.into_iter().for_each(|it| stage.say(NOTEBOOK, &Request::Holding(it.clone())));
@@ -735,7 +736,10 @@ fn after_a_wipe_a_new_rank_does_not_wait_for_a_leftover_of_another_job() {
     let (_, holding) = Stage::in_epoch_7(&disk_with_the_corpus());
     let [new, other] = [0, 1].map(|index| LocalRank { index, of: 2 });
     let mut stage = Stage::in_epoch_8_beside(&disk_with_the_corpus(), Some(other));
-    stage.say(LinkId(1001), &Request::Holding(Holding { rank: other, lease: holding.lease ^ 1, ..holding }));
+    stage.say(
+        LinkId(1001),
+        &Request::Holding(Holding { rank: other, lease: Lease(holding.lease.0 ^ 1), ..holding }),
+    );
     stage.ask_as(TRAINER, new, 8);
     (0..10).for_each(|_| stage.order(Order::Alive));
     assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(_))));
@@ -760,7 +764,7 @@ fn a_worker_that_is_turned_away_dials_no_relay_in_the_name_that_it_has_lost() {
     let serve = |stage: &mut Stage| {
         stage.welcome();
         stage.release_epoch_7(to_epoch_8());
-        stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+        stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
         stage.last_dialled(Role::Relay)
     };
     let relay = serve(&mut stage);
@@ -777,10 +781,10 @@ fn a_worker_tells_relays_the_last_ballot_that_listed_its_process() {
     let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
     stage.welcome();
     for process in [1, 2] {
-        Arc::make_mut(&mut stage.record.voters).insert("w0".into(), seat_of(7, process));
+        Arc::make_mut(&mut stage.record.voters).insert("w0".into(), seat_of(7, Incarnation(process)));
         stage.release_epoch_7(to_epoch_8());
     }
-    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
     let hello = stage.sent_on(stage.last_dialled(Role::Relay)).next().unwrap();
     let before_the_successors = ballot(stage.record.number.count - 1);
     assert_eq!(

@@ -13,7 +13,7 @@ use reshuffle_program::{
     security::SecurityFlags,
 };
 use reshuffle_shell::{Network, security::SecurityError};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, frame::Incarnation};
 
 /// The flags of every node but the master.
 #[derive(clap::Args)]
@@ -102,7 +102,7 @@ pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Iden
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     host::outlive_warnings()?;
     let network = Network::new(security.load(&[role])?)?.within(host::memory());
-    Ok((Identity { name, incarnation: host::random() as u32 }, network))
+    Ok((Identity { name, incarnation: Incarnation(host::random() as u32) }, network))
 }
 
 pub fn listen(network: &mut Network, address: &str) -> Result<SocketAddr> {

@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     let lease_path = lease_file.clone();
     let write_lease = move |value: Lease| {
         // Trainers that find no lease ask the worker at each read: slower, and still right.
-        lease.write_all_at(&value.to_le_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
+        lease.write_all_at(&value.0.to_le_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
             || fs::read(&lease_path).is_ok_and(|said| said.iter().all(|&byte| byte == 0))
     };
     write_lease(NO_LEASE);

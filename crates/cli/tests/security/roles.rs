@@ -5,8 +5,9 @@ use std::net::TcpListener;
 use reshuffle_wire::{
     access::Role,
     control::{self, Order, ToMaster},
+    frame::Incarnation,
     local, message,
-    peer::{FromPeer, MAX_CALLERS, ToPeer},
+    peer::{ExchangeId, FromPeer, MAX_CALLERS, ToPeer},
     relay::{Caller, FromRelay, ToRelay},
 };
 
@@ -138,7 +139,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
     let peers =
         guest.orders().find_map(|order| if let Order::Peers(peers) = order { Some(peers) } else { None });
     let (_, worker) = &peers.unwrap()[0];
-    let hello = ToPeer::Hello { job: job.status().spec.unwrap().id(), exchange: 0 };
+    let hello = ToPeer::Hello { job: job.status().spec.unwrap().id(), exchange: ExchangeId(0) };
     for role in all_but(&[Role::Worker]) {
         assert_refused(job.dial(insider(role), worker).say(&hello), role, "act as a worker");
     }
@@ -160,7 +161,7 @@ fn a_relay_passes_on_only_a_senders_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
     let as_worker = |name: &str| ToRelay::hello_worker(id, name.into(), None);
-    let as_sender = ToRelay::hello_sender(id, 1);
+    let as_sender = ToRelay::hello_sender(id, Incarnation(1));
     let mut victim = job.attach(Role::Worker, &relay, &as_worker("victim"));
 
     let hello_and_burst = [&message::encode(&as_sender)[..], &burst(b"forged")].concat();

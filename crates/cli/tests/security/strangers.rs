@@ -3,6 +3,7 @@
 use reshuffle_wire::{
     access::Role,
     control::{Order, ToMaster},
+    frame::Incarnation,
     relay::ToRelay,
 };
 
@@ -74,7 +75,7 @@ fn a_stranger_cannot_inject_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
     let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into(), None));
-    let hello = ToRelay::hello_sender(id, 1);
+    let hello = ToRelay::hello_sender(id, Incarnation(1));
     for stranger in strangers(Role::Sender) {
         assert!(
             job.dial(stranger, &relay).say(&hello).send(&burst(b"forged")).learns_nothing(),

@@ -14,7 +14,7 @@ use std::{
 use reshuffle_wire::{
     access::Role,
     control::{self, FromMaster, Order, ToMaster},
-    frame::{BlockId, Frame, Sharding},
+    frame::{BlockId, Frame, Incarnation, Sharding},
     message,
     relay::{Envelope, FetchList, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_head},
     status::Status,
@@ -189,7 +189,13 @@ impl Job {
     pub fn join(&self, caller: Caller, role: control::RoleInfo) -> Link {
         let (name, role) = ("guest".into(), Box::new(role));
         let mut link = self.dial(caller, &self.master);
-        link.say(&ToMaster::Hello { job: None, term_seen: control::Term(0), name, incarnation: 1, role });
+        link.say(&ToMaster::Hello {
+            job: None,
+            term_seen: control::Term(0),
+            name,
+            incarnation: Incarnation(1),
+            role,
+        });
         link
     }
 
@@ -248,7 +254,7 @@ impl Drop for Process {
 pub fn burst(payload: &[u8]) -> Vec<u8> {
     let sharding = Sharding::of(payload.len());
     let mut frames = frames_head(sharding.framed_bytes());
-    Frame::write(&mut frames, BlockId { sender: 1, number: 0 }, sharding, 0, payload);
+    Frame::write(&mut frames, BlockId { sender: Incarnation(1), number: 0 }, sharding, 0, payload);
     let frames = frames.into();
     let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Repair, payload_bytes: 0 };
     [&burst_head(envelope, &frames)[..], &frames].concat()

@@ -8,6 +8,7 @@ use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header, OpenError};
 use reshuffle_wire::{
     access::Role,
+    frame::Incarnation,
     record::{JobRecord, RecordLabel, seat_of},
 };
 use reshuffle_worker::WorkerRecord;
@@ -52,7 +53,7 @@ impl Contents {
         let is_open =
             |it: &&JobRecord| last.as_ref().is_some_and(|last| last.may_go_on && last.id == it.number.launch);
         let vote = record.filter(is_open).zip(header).map(|(record, header)| Vote {
-            folder: seat_of(header.identity, 0).folder,
+            folder: seat_of(header.identity, Incarnation(0)).folder,
             rank: RecordLabel::of(record).rank(),
             voters: record.open_lists().cloned().collect(),
         });

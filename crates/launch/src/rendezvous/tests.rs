@@ -4,6 +4,7 @@ use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::{JobId, Membership, SchemeKind};
 use reshuffle_wire::{
     control::{BallotNumber, LaunchId},
+    frame::Incarnation,
     message::{self, LENGTH_BYTES},
     record::seat_of,
 };
@@ -190,10 +191,14 @@ fn after(number: u64, id: u64, follows: Vec<LaunchId>) -> Arrival {
 /// One whose record has these lists of voters, each with the folder of its own number.
 fn voter(number: u64, folder: u64, count: u64, lists: &[&[u64]]) -> Arrival {
     let list = |list: &&[u64]| {
-        std::sync::Arc::new(list.iter().map(|&it| (format!("w{it}"), seat_of(it, 0))).collect())
+        std::sync::Arc::new(list.iter().map(|&it| (format!("w{it}"), seat_of(it, Incarnation(0)))).collect())
     };
     let rank = (BallotNumber { count, ..BallotNumber::default() }, lists.len() == 1);
-    let vote = Vote { folder: seat_of(folder, 0).folder, rank, voters: lists.iter().map(list).collect() };
+    let vote = Vote {
+        folder: seat_of(folder, Incarnation(0)).folder,
+        rank,
+        voters: lists.iter().map(list).collect(),
+    };
     Arrival { vote: Some(vote), ..after(number, 1, Vec::new()) }
 }
 

@@ -52,14 +52,14 @@ impl Accounts {
 
     /// The link turns to another epoch. Live relays will say more exactly what was in vain; dead ones cannot.
     pub fn abandon(&mut self, serial: u64) {
-        for (_, tally) in self.tallies.range_mut((serial, 0)..=(serial, Incarnation::MAX)) {
+        for (_, tally) in self.tallies.range_mut((serial, Incarnation(0))..=(serial, Incarnation(u32::MAX))) {
             tally.abandoned_bytes = tally.link_bytes;
         }
     }
 
     pub fn total(&self, serial: u64) -> Tally {
         self.tallies
-            .range((serial, 0)..=(serial, Incarnation::MAX))
+            .range((serial, Incarnation(0))..=(serial, Incarnation(u32::MAX)))
             .fold(Tally::default(), |sum, (_, &tally)| sum.plus(tally))
     }
 
@@ -88,7 +88,8 @@ mod tests {
     fn after_two_relays(mut log: Logbook) -> [(bool, u64); 2] {
         let (mut accounts, tally) = (Accounts::default(), Tally { link_bytes: 500, ..Tally::default() });
         [1, 2].map(|relay| {
-            let saves = accounts.take_tallies(relay, [(2, Tally::default()), (1, tally)], 2, &mut log);
+            let saves =
+                accounts.take_tallies(Incarnation(relay), [(2, Tally::default()), (1, tally)], 2, &mut log);
             (saves, log.epochs[0].link_bytes - CONTROL_BYTES)
         })
     }

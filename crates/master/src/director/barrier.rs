@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{Budget, Epoch, Portion, Stream};
 use reshuffle_wire::{
-    control::{EarlyStart, Goal, Release},
+    control::{EarlyStart, Goal, GoalId, Release},
     status::EpochFigures,
 };
 
@@ -161,7 +161,7 @@ impl Director {
             slot.needs = None;
         }
         self.goals_set += 1;
-        self.log.course = self.state.course(self.term, self.goals_set);
+        self.log.course = self.state.course(self.term, GoalId(self.goals_set));
         tracing::debug!(id = self.goals_set, ?wanted, repeats, "setting a goal");
         let state = &self.state;
         if self.under_way().zip(wanted).is_some_and(|(delivery, (epoch, _))| delivery.goal.epoch != epoch) {
@@ -170,7 +170,7 @@ impl Director {
         let pace = recent_pace(&self.log.epochs, self.log.link.bits_per_second);
         let goal = wanted.map(|(epoch, stream)| {
             let (yields_room, early_start) = (self.has_starved_member(), self.early_start());
-            Goal { id: self.goals_set, epoch, stream, pace, yields_room, early_start }
+            Goal { id: GoalId(self.goals_set), epoch, stream, pace, yields_room, early_start }
         });
         // A sender that was idle at the end of the last stream would take 20 s to win its share back.
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {

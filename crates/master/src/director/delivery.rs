@@ -119,7 +119,7 @@ impl Director {
             return;
         };
         if nothing_is_wanted || delivery.segments.is_over() {
-            tracing::debug!(goal = goal.id, nothing_is_wanted, "the stream is over");
+            tracing::debug!(goal = goal.id.0, nothing_is_wanted, "the stream is over");
             delivery.over_at = Some(now);
             return;
         }

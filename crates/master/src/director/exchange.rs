@@ -70,7 +70,7 @@ impl Director {
         }
         let stuck = self.members().filter(|(_, slot)| !slot.is_ready(goal.id));
         for link in stuck.filter_map(|(_, slot)| slot.link).collect::<Vec<_>>() {
-            tracing::debug!(goal = goal.id, ?link, "the exchange has stalled for want of room");
+            tracing::debug!(goal = goal.id.0, ?link, "the exchange has stalled for want of room");
             self.order(link, Order::StopOwing { goal: goal.id }, out);
         }
     }

@@ -165,10 +165,12 @@ fn news_of_relays(told: &mut Told, relays: &[RelayAddress]) -> Option<Order> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use reshuffle_wire::frame::Incarnation;
 
     #[test]
     fn nodes_hear_that_there_is_no_relay_only_from_a_master_that_had_listed_one() {
-        let (mut told, one) = (Told::default(), [RelayAddress { address: "r0".into(), incarnation: 1 }]);
+        let (mut told, one) =
+            (Told::default(), [RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]);
         let news = [&[][..], &one, &one, &[]].map(|relays| news_of_relays(&mut told, relays));
         assert_eq!(news, [None, Some(Order::Relays(one.to_vec())), None, Some(Order::Relays(Vec::new()))]);
     }

@@ -8,6 +8,7 @@ use reshuffle_node::{Action, HEARTBEAT, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::{FromMaster, MasterId, Order, RunId, ToMaster, WorkerInfo},
+    frame::Incarnation,
     message::{self, LENGTH_BYTES},
     status::Status,
 };
@@ -124,7 +125,14 @@ impl Job {
             ..Default::default()
         };
         let (name, job) = (name.into(), self.config.job.clone());
-        self.workers.push(Worker { name, job, incarnation, info, master: Some(0), ..Worker::default() });
+        self.workers.push(Worker {
+            name,
+            job,
+            incarnation: Incarnation(incarnation),
+            info,
+            master: Some(0),
+            ..Worker::default()
+        });
         self.workers.len() - 1
     }
 
@@ -132,7 +140,7 @@ impl Job {
         for &worker in workers {
             self.hang_up(worker);
             let (id, worker) = (self.new_id(), &mut self.workers[worker]);
-            (worker.incarnation, worker.told) = (id, None);
+            (worker.incarnation, worker.told) = (Incarnation(id), None);
             worker.drop_unread();
         }
     }
@@ -141,7 +149,7 @@ impl Job {
         self.restart(workers);
         for &worker in workers {
             let worker = &mut self.workers[worker];
-            (worker.info.folder_secret, worker.holder) = (worker.incarnation.into(), Default::default());
+            (worker.info.folder_secret, worker.holder) = (worker.incarnation.0.into(), Default::default());
         }
     }
 

@@ -15,6 +15,7 @@ use reshuffle_node::{Machine, Time, Vitals};
 use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
     control::{MasterId, RunId, ToMaster},
+    frame::Incarnation,
     message::{self, LENGTH_BYTES, Message},
     status::Status,
 };
@@ -29,7 +30,7 @@ pub fn spec() -> JobSpec {
 
 pub fn config(workers: usize) -> MasterConfig {
     MasterConfig {
-        incarnation: 1,
+        incarnation: Incarnation(1),
         id: MasterId(1),
         fresh_run: RunId(1),
         job: None,

@@ -6,6 +6,7 @@ use reshuffle_master::{Master, MasterConfig};
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     control::{FromMaster, LinkSettings, Order, RoleInfo, Term, ToMaster, WorkerInfo},
+    frame::Incarnation,
     message::{self, LENGTH_BYTES},
     record::JobHolder,
     status::Status,
@@ -39,7 +40,7 @@ impl Stage {
     }
 
     pub fn greet(&mut self, link: LinkId, name: &str, role: RoleInfo) {
-        let (name, incarnation, role) = (name.into(), link.0 as u32, role.into());
+        let (name, incarnation, role) = (name.into(), Incarnation(link.0 as u32), role.into());
         self.say(link, &ToMaster::Hello { job: None, term_seen: Term(0), name, incarnation, role });
     }
 

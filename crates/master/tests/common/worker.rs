@@ -8,6 +8,7 @@ use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
+    frame::Incarnation,
     patch::Patch,
     record::{Decisions, HolderSummary, JobHolder, JobName, seat_of},
 };
@@ -16,7 +17,7 @@ use reshuffle_wire::{
 pub struct Worker {
     pub name: String,
     pub job: Option<JobName>,
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     pub info: WorkerInfo,
     pub holder: JobHolder,
     /// The master that it calls. It is down, or cut off from all, if there is none.

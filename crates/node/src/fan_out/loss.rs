@@ -74,7 +74,11 @@ impl LossyPath {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::{frame::BlockId, pool::Pool, repair::SentBlock};
+    use reshuffle_wire::{
+        frame::{BlockId, Incarnation},
+        pool::Pool,
+        repair::SentBlock,
+    };
 
     use super::*;
 
@@ -89,7 +93,8 @@ mod tests {
 
     #[test]
     fn exactly_the_frames_that_are_not_lost_arrive_and_none_is_copied() {
-        let block = SentBlock::new(BlockId { sender: 1, number: 2 }, &[3; 500_000], &Pool::default());
+        let block =
+            SentBlock::new(BlockId { sender: Incarnation(1), number: 2 }, &[3; 500_000], &Pool::default());
         let [mut path, mut twin] = [7, 7].map(LossyPath::new);
         let loss = Loss { rate: 0.3, ..Loss::default() };
         [&mut path, &mut twin].into_iter().for_each(|path| path.configure(&loss, "w0"));

@@ -92,7 +92,7 @@ impl MasterLink {
 
     /// The incarnation is random, and so gives each node its own place in the spread.
     fn redial_after(&self) -> Duration {
-        REDIAL_AFTER + self.spread * (self.identity.incarnation % 1024) / 1024
+        REDIAL_AFTER + self.spread * (self.identity.incarnation.0 % 1024) / 1024
     }
 
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
@@ -313,10 +313,11 @@ impl MasterLink {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use reshuffle_wire::frame::Incarnation;
 
     #[test]
     fn a_silent_master_is_passed_over_while_a_standby_is_being_elected() {
-        let identity = Identity { name: "r0".into(), incarnation: 1 };
+        let identity = Identity { name: "r0".into(), incarnation: Incarnation(1) };
         let mut link = MasterLink::new(identity, None, vec!["paused".into(), "standby".into()], Term(0));
         let dialled = [0, 4000, 4200, 5400, 5600].map(|now| {
             let mut out = Outbox::default();
@@ -335,7 +336,8 @@ mod tests {
     #[test]
     fn a_node_leaves_a_master_with_no_quorum_only_for_one_of_its_own_job() {
         let leaves = [Some("new"), Some("earlier"), None].map(|name| {
-            let (identity, mut out) = (Identity { name: "r0".into(), incarnation: 1 }, Outbox::default());
+            let (identity, mut out) =
+                (Identity { name: "r0".into(), incarnation: Incarnation(1) }, Outbox::default());
             let mut link =
                 MasterLink::new(identity, "new".parse().ok(), vec!["m0".into(), "m1".into()], Term(0));
             let name = name.map(|name| name.parse().unwrap());
@@ -355,7 +357,7 @@ mod tests {
     fn the_workers_of_a_large_job_spread_their_calls_over_a_second() {
         let due = [0, 512, 1023].map(|incarnation| {
             let mut link = MasterLink::new(
-                Identity { name: "w0".into(), incarnation },
+                Identity { name: "w0".into(), incarnation: Incarnation(incarnation) },
                 None,
                 vec!["m0".into()],
                 Term(0),

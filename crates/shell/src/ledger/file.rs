@@ -83,7 +83,7 @@ impl FileLedger {
     /// Writes the master's address in the folder, for commands that are given the folder. Nobody can dial
     /// 0.0.0.0, so this machine's name stands in for it. A second line tells this process from whoever has the port
     /// after it, and a third this folder from its copies.
-    pub fn post_address(&self, address: SocketAddr, incarnation: Incarnation) -> io::Result<()> {
+    pub fn post_address(&self, address: SocketAddr, Incarnation(incarnation): Incarnation) -> io::Result<()> {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
         let (address, folder) = (named.unwrap_or_else(|| address.to_string()), fs::metadata(&self.dir)?);
         let posted =
@@ -101,7 +101,7 @@ impl FileLedger {
     }
 
     pub fn posted_incarnation(dir: &Path) -> Option<Incarnation> {
-        Incarnation::from_str_radix(&posted_line(dir, 1)?, 16).ok()
+        u32::from_str_radix(&posted_line(dir, 1)?, 16).ok().map(Incarnation)
     }
 
     /// Whether the folder that was locked has been deleted or moved, so that no save can succeed again.

@@ -6,7 +6,7 @@ use reshuffle_master::Master;
 use reshuffle_node::{Action, Identity, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::SchemeKind;
 use reshuffle_wire::{
-    frame::{Frame, frames},
+    frame::{Frame, Incarnation, frames},
     message,
     peer::Listening,
     relay::FromRelay,
@@ -123,7 +123,7 @@ pub fn feed(host: Host, pieces: &Pieces) {
 
 fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
     let (identity, mut random) =
-        (Identity { name: host.to_string(), incarnation: 1 }, Random::new(0, "fuzz"));
+        (Identity { name: host.to_string(), incarnation: Incarnation(1) }, Random::new(0, "fuzz"));
     match host {
         Host::Master(_) => {
             let (config, ledger) = (job.master_config(host, &mut random), Box::<InstantLedger>::default());

@@ -9,7 +9,7 @@ use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
 use reshuffle_wire::{
     block::Block,
     control::{FromMaster, ToMaster},
-    frame::{BlockId, Sharding, frames},
+    frame::{BlockId, Incarnation, Sharding, frames},
     local::{Request, Response},
     message::{LENGTH_BYTES, Message, decode, decode_head},
     peer::{FromPeer, ToPeer},
@@ -62,7 +62,8 @@ pub fn frame_examples() -> Vec<Pieces> {
     let blocks = assemble(&messages);
     for (number, block) in (0..).zip(blocks.iter().take(4)) {
         let sharding = Sharding::for_datagrams(block.len(), 6).expect("the shortest shards will do");
-        let sent = SentBlock::sharded(BlockId { sender: 1, number }, block, sharding, &Pool::default());
+        let sent =
+            SentBlock::sharded(BlockId { sender: Incarnation(1), number }, block, sharding, &Pool::default());
         messages.push(sent.message()[LENGTH_BYTES..].to_vec());
     }
     messages.chunks(4).chain(blocks.chunks(1)).map(<[_]>::to_vec).collect()
@@ -84,7 +85,8 @@ pub fn feed_frames(pieces: &Pieces) {
 /// Also shows a sender the requests for what is missing.
 fn assemble(messages: &Pieces) -> Pieces {
     let (mut assembler, mut blocks) = (Assembler::default(), Vec::new());
-    let mut sent = SentBlock::new(BlockId { sender: 0, number: 0 }, &[1; 10_000], &Pool::default());
+    let mut sent =
+        SentBlock::new(BlockId { sender: Incarnation(0), number: 0 }, &[1; 10_000], &Pool::default());
     for (seconds, message) in (0..).zip(messages) {
         let (now, message) = (Duration::from_secs(seconds), resealed(message));
         let frames = frames(message.get(1..).unwrap_or_default()).flatten();

@@ -170,7 +170,10 @@ fn is_majority(record: &JobRecord, counts: impl Fn(&String) -> bool) -> bool {
 #[cfg(test)]
 mod tests {
     use reshuffle_plan::DiskLimit;
-    use reshuffle_wire::control::{Term, WorkerInfo};
+    use reshuffle_wire::{
+        control::{Term, WorkerInfo},
+        frame::Incarnation,
+    };
 
     use super::*;
     use crate::{network::Network, random::Random};
@@ -185,7 +188,10 @@ mod tests {
     fn say_hello(watch: &mut SilenceWatch, at: End, disk_bytes: u64) {
         let role = RoleInfo::Worker(WorkerInfo { disk: DiskLimit::Bytes(disk_bytes), ..Default::default() });
         let (name, role) = ("w0".into(), role.into());
-        watch.heard(at, &ToMaster::Hello { job: None, term_seen: Term(0), name, incarnation: 0, role });
+        watch.heard(
+            at,
+            &ToMaster::Hello { job: None, term_seen: Term(0), name, incarnation: Incarnation(0), role },
+        );
     }
 
     #[test]

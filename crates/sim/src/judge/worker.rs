@@ -227,7 +227,7 @@ impl WorkerWatch {
         let known = &self.process;
         if let Some(release) = &known.handed_over {
             ensure!(
-                self.leases.get(&self.lease_file.load(Relaxed)) == Some(release),
+                self.leases.get(&Lease(self.lease_file.load(Relaxed))) == Some(release),
                 "barrier: {} revokes the lease on {release:?} before all its ranks have asked for another",
                 self.name
             );

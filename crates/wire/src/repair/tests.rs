@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::{
-    frame::{MAX_FRAME_BYTES, Sharding, frames},
+    frame::{Incarnation, MAX_FRAME_BYTES, Sharding, frames},
     message::{LENGTH_BYTES, decode_head},
     pool::Pool,
     relay::FromRelay,
@@ -16,7 +16,7 @@ use crate::{
 /// returns how many frames the repair took.
 fn deliver(block_bytes: usize, loss_percent: u64, mode: RepairMode, seed: u64) -> usize {
     let block: Vec<u8> = (0..block_bytes).map(|at| (at * 31 % 253) as u8).collect();
-    let mut sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &block, &Pool::default());
+    let mut sent = SentBlock::new(BlockId { sender: Incarnation(1), number: 2 }, &block, &Pool::default());
     let mut receivers: Vec<_> = (0..6).map(|_| (Assembler::default(), None)).collect();
     let mut queue: Vec<(Option<usize>, Bytes)> = vec![(None, sent.message().clone())];
     let (mut round, mut draws, mut repair_frames) = (0, 0u64, 0);
@@ -61,7 +61,7 @@ fn parity_costs_less_than_resending() {
 
 /// How many frames it takes to repair a block of one datagram, if that and the next `lost` are lost for all receivers.
 fn frames_after_a_run_of_losses(receivers: usize, mut lost: usize) -> usize {
-    let (id, pool) = (BlockId { sender: 1, number: 2 }, Pool::default());
+    let (id, pool) = (BlockId { sender: Incarnation(1), number: 2 }, Pool::default());
     let sharding = Sharding::for_datagrams(400, 7).unwrap();
     let mut sent = SentBlock::sharded(id, &[7; 400], sharding, &pool);
     let mut assemblers = Vec::from_iter((0..receivers).map(|_| Assembler::default()));
@@ -106,7 +106,7 @@ fn a_short_run_of_losses_is_not_repaired_for_each_of_many_receivers() {
 
 #[test]
 fn a_damaged_frame_counts_as_lost() {
-    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 10_000], &Pool::default());
+    let sent = SentBlock::new(BlockId { sender: Incarnation(1), number: 2 }, &[5; 10_000], &Pool::default());
     let mut message = sent.message().to_vec();
     *message.last_mut().unwrap() ^= 1;
     let (_, tail) = decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap();
@@ -121,7 +121,7 @@ fn a_damaged_frame_counts_as_lost() {
 #[test]
 fn a_short_block_that_waits_for_repair_does_not_hold_a_long_ones_memory() {
     // A block under 16 KiB would not come from the pool at all.
-    let sent = SentBlock::new(BlockId { sender: 1, number: 2 }, &[5; 20_000], &Pool::default());
+    let sent = SentBlock::new(BlockId { sender: Incarnation(1), number: 2 }, &[5; 20_000], &Pool::default());
     let (_, tail) = decode_head::<FromRelay>(&sent.message()[LENGTH_BYTES..]).unwrap();
     let (mut assembler, mut frames) = (Assembler::default(), frames(tail).map(Result::unwrap));
     let pool = Pool::default();

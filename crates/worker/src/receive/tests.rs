@@ -4,7 +4,7 @@ use reshuffle_node::{Action, LinkId, machine::ms};
 use reshuffle_plan::{Share, Stream};
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, RelayAddress},
-    frame::{BlockId, frames},
+    frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES},
     pool::Pool,
     relay::{FetchList, FromRelay, frames_head},
@@ -25,7 +25,7 @@ impl Receiver {
         let (mut receiver, out) = (Self::new(), &mut Outbox::default());
         receiver.transport.set_relays(
             Time::ZERO,
-            vec![RelayAddress { address: "r0".into(), incarnation: 3 }],
+            vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(3) }],
             out,
         );
         receiver.turn(Time::ZERO, rig, out);
@@ -126,7 +126,7 @@ struct Asker {
 }
 
 const RELAY: LinkId = LinkId(1);
-const BLOCK: BlockId = BlockId { sender: 1, number: 2 };
+const BLOCK: BlockId = BlockId { sender: Incarnation(1), number: 2 };
 
 impl Asker {
     fn new() -> Self {
@@ -171,7 +171,7 @@ fn a_request_for_repair_is_repeated_once_it_is_answered_and_not_before() {
     }
     assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BlockId { number: 3, ..BLOCK } }), 0);
     assert_eq!(asker.requests_on(&FromRelay::Repaired { block: BLOCK }), 1);
-    assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: 2 }), 0);
+    assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: Incarnation(2) }), 0);
     assert_eq!(asker.requests_on(&FromRelay::SenderGone { sender: BLOCK.sender }), 1);
 }
 
@@ -206,7 +206,9 @@ impl Listener {
     }
 
     fn is_told_of(&mut self, now: Time, relays: &[&str]) {
-        let listed = relays.iter().map(|&address| RelayAddress { address: address.into(), incarnation: 3 });
+        let listed = relays
+            .iter()
+            .map(|&address| RelayAddress { address: address.into(), incarnation: Incarnation(3) });
         self.receiver.transport.set_relays(now, listed.collect(), &mut self.out);
         self.poll(now);
     }
@@ -305,7 +307,9 @@ fn a_listed_relay_that_never_answers_is_named() {
 #[test]
 fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
     let (rig, mut senders, out) = (&mut awaiting_sample_0(100), Upstream::new(), &mut Outbox::default());
-    let listed = (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+    let listed = (0..2)
+        .map(Incarnation)
+        .map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
     senders.set_relays(Time::ZERO, listed.collect(), out);
     senders.poll(Time::ZERO, || ToRelay::Ping, out);
     let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
@@ -330,8 +334,9 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
     let is_asked_first = |worker: &usize| {
         let (mut relays, out) = (Upstream::new(), &mut Outbox::default());
         relays.configure(&Default::default(), &format!("w{worker}"), out);
-        let listed =
-            (0..2).map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
+        let listed = (0..2)
+            .map(Incarnation)
+            .map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
         relays.set_relays(Time::ZERO, listed.collect(), out);
         relays.poll(Time::ZERO, || ToRelay::Ping, out);
         for link in [1, 2] {
@@ -351,8 +356,9 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
     for (early_start_at, senders_asked) in [(None, 1), (Some(0), 2), (Some(1), 2)] {
         let (mut senders, out) = (Upstream::new(), &mut Outbox::default());
         senders.configure(&LinkSettings { peers: Some(Default::default()), ..Default::default() }, "w0", out);
-        let listed =
-            (0..2).map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
+        let listed = (0..2)
+            .map(Incarnation)
+            .map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
         senders.set_relays(Time::ZERO, listed.collect(), out);
         let mut hear = |senders: &mut Upstream, message: FromRelay, out: &mut Outbox| {
             senders.poll(Time::ZERO, || ToRelay::Ping, out);

@@ -166,7 +166,7 @@ impl PlanTask {
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
         let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
         let (workers, owners) = (members.names().len(), release.members.names().len());
-        Some(ExchangePlan { id: XxHash3_64::oneshot(&named), workers, owners, sources })
+        Some(ExchangePlan { id: ExchangeId(XxHash3_64::oneshot(&named)), workers, owners, sources })
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

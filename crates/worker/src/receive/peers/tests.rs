@@ -6,7 +6,7 @@ use reshuffle_node::Action;
 use reshuffle_plan::{JobSpec, SampleId, SchemeKind, Share, SizeProfile, Stream};
 use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
-    peer::FromPeer,
+    peer::{ExchangeId, FromPeer},
     relay::{FromRelay, ToRelay},
 };
 
@@ -19,7 +19,7 @@ use crate::{
 };
 
 const OWNERS: u32 = 4;
-const EXCHANGE: u64 = 1;
+const EXCHANGE: ExchangeId = ExchangeId(1);
 const STEP: Duration = ms(5);
 
 struct Answered {
