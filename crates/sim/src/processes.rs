@@ -14,7 +14,7 @@ use reshuffle_store::OpenError;
 use reshuffle_wire::{
     control::{MasterId, RunId},
     frame::Incarnation,
-    local::{LocalRank, NO_LEASE},
+    local::{Lease, LocalRank, NO_LEASE},
 };
 use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
 
