@@ -13,7 +13,8 @@ use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
-    control::{Directive, FromMaster, Goal, Order, RelayAddress, Release, RunId, Term},
+    control::{Directive, FromMaster, Goal, GoalId, Order, RelayAddress, Release, RunId, Term},
+    frame::Incarnation,
     message::{self, LENGTH_BYTES, Message},
     patch::Patch,
     record::{Decisions, JobRecord},
@@ -51,7 +52,7 @@ unsafe impl GlobalAlloc for Capped {
 }
 
 fn first_goal(stream: Stream) -> Goal {
-    Goal { id: 1, epoch: 1, stream, pace: Default::default(), yields_room: false, early_start: None }
+    Goal { id: GoalId(1), epoch: 1, stream, pace: Default::default(), yields_room: false, early_start: None }
 }
 
 /// Samples of one byte. The profile is made as a peer would make it, since listing billions takes long.
@@ -84,7 +85,8 @@ impl Victim {
             write_lease: Arc::new(|_| true),
             has_had_a_slice: Arc::new(|_| false),
         };
-        let (identity, masters) = (Identity { name: "w0".into(), incarnation: 1 }, vec!["m0".into()]);
+        let (identity, masters) =
+            (Identity { name: "w0".into(), incarnation: Incarnation(1) }, vec!["m0".into()]);
         let config = WorkerConfig {
             job: None,
             launch: None,
@@ -105,9 +107,10 @@ impl Victim {
     }
 
     fn sender(sizes: SizeProfile, spec: JobSpec) -> Self {
-        let (identity, masters) = (Identity { name: "s0".into(), incarnation: 1 }, vec!["m0".into()]);
+        let (identity, masters) =
+            (Identity { name: "s0".into(), incarnation: Incarnation(1) }, vec!["m0".into()]);
         let config = SenderConfig { job: None, identity, masters, corpus: [0; 32], sizes, memory: MEMORY };
-        let pool = Inline(Encoder::new(Arc::new(Zeros), 1), VecDeque::new());
+        let pool = Inline(Encoder::new(Arc::new(Zeros), Incarnation(1)), VecDeque::new());
         Self::welcomed(Box::new(Sender::new(config, Box::new(pool))), spec)
     }
 
@@ -236,7 +239,7 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
     for (samples, fetches) in [(MAX_FETCH_SAMPLES as u32, 20_000), (0, 2_500_000)] {
         let spec = job(SchemeKind::Ring, 2.0, 10_000);
         let mut sender = Victim::sender(spec.sizes.clone(), spec);
-        sender.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: 1 }]));
+        sender.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
         sender.hear(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
         for ticket in 0..fetches {
             let wanted = FetchList { samples: (0..samples).collect(), span: None, is_urgent: false };
