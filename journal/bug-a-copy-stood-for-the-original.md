@@ -18,7 +18,11 @@ A new name for every new path would lose that. For the same reason a copy whose 
 
 **Later.** A tester of this fix found that a copy of 0.1.0's folder kept the name, as etcd had no note. The path in its record now stands in for one
 (`test_a_trial_on_a_copy_leaves_the_original_alone_also_before_an_upgrade`). And `up` was refused, and `run` never started, while the etcd member that is listed first hung: each made a new client, which begins there.
-They now give every member a turn (`test_up_and_run_start_while_the_first_etcd_member_hangs`). What is left is an original that is out of sight: on another machine, or moved and not started since. Its copy has, byte for byte,
+They now give every member a turn (`test_up_and_run_start_while_the_first_etcd_member_hangs`). What was left was an original that is out of sight: on another machine, or moved and not started since. Its copy has, byte for byte,
 what a restored backup has (`test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight`).
+
+**The cure** was to stop telling the two apart. etcd notes the folder's host, inode and time of birth, and any other folder takes a new name. If it cannot see the original, it first copies etcd's record to that name.
+So a backup catches up, and a trial writes only its own keys. Refusing until told which it is would have broken restores that worked. The cost is a set of keys left behind by each restore, and that a backup
+which is restored a second time knows nothing of what its first restoration did: every ledger and disk is then an old one.
 
 **Cases.** `copy_of_a_folder_is_the_live_job`, `copy_shares_etcd`, `trial_on_a_copy_before_the_upgrade`, `first_etcd_member_hangs`.

@@ -445,6 +445,18 @@ def test_a_trial_on_a_copy_leaves_alone_an_original_that_is_out_of_sight(up, etc
     assert original_after_a_trial(up, etcd, tmp_path, is_moved=True) == ["w0", "w1", "w2"]
 
 
+def test_a_copy_at_the_path_of_its_original_leaves_that_alone(up, etcd, tmp_path):
+    flags = ("--etcd", etcd.url, "--masters", 2)
+    with up(3, *flags) as first:
+        path = first.run
+    moved = path.rename(tmp_path / "moved")
+    subprocess.run(["cp", "-a", moved, path], check=True)
+    with Cluster(tmp_path / "corpus", path, 3, *flags) as trial:
+        trial.command("members", "remove", "w2")
+    with Cluster(tmp_path / "corpus", moved, 3, *flags) as again:
+        assert again.status()["members"] == again.workers
+
+
 def test_a_backup_that_is_restored_elsewhere_catches_up_with_etcd(up, etcd, corpus, tmp_path):
     with up(3, "--etcd", etcd.url) as first:
         check_epoch(first, corpus, 0)

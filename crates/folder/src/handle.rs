@@ -32,6 +32,15 @@ impl Folder {
         Ok(identity(fs::metadata(path)?) == identity(self.handle.metadata()?))
     }
 
+    /// A text that outlasts a rename and a reboot, and differs for a copy, also for an image of the disk on another host.
+    pub fn identity(&self) -> io::Result<String> {
+        let folder = self.handle.metadata()?;
+        // An inode's number is given out again once its folder is deleted.
+        let born = folder.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(format!("{host} {} {}", folder.ino(), born.unwrap_or_default().as_nanos()))
+    }
+
     /// Makes the names in it durable.
     pub fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()

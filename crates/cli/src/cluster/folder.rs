@@ -18,7 +18,10 @@ use reshuffle_program::{
     host, indexing, logging,
     pinning::{self, ManifestPlace},
 };
-use reshuffle_shell::ledger::{FileLedger, etcd::Etcd};
+use reshuffle_shell::ledger::{
+    FileLedger,
+    etcd::{Etcd, Owner},
+};
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::record::Decisions;
 use reshuffle_worker::WorkerRecord;
@@ -169,35 +172,46 @@ impl RunFolder {
         Ok(Manifest::open(&own)?)
     }
 
-    /// The job's name in etcd. It is random, so that no other folder shares it: not even an earlier one at
-    /// the same path. A folder that has been moved or restored keeps it, and a copy beside its original gets another.
+    /// The job's name in etcd, which no other folder writes under. It is random, and stays with a folder that is renamed.
+    ///
+    /// A copy gets the name with a random suffix. If its original is out of sight it may be a backup that was restored,
+    /// so it goes on from a copy of what etcd has.
     pub fn name_in_etcd(&self, members: &[String]) -> Result<String> {
         let name_in =
             |run: &Path| fs::read_to_string(run.join(ETCD_JOB)).ok().filter(|name| !name.is_empty());
-        let path = host::path_text(&self.path)?;
-        let recorded = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?);
-        let last_path = recorded
-            .as_ref()
-            .and_then(|record| Path::new(&record.logbook.corpus.manifest).parent()?.to_str());
-        let original_of = |name: &str| {
-            let is_another = |run: &Path| {
-                name_in(run).is_some_and(|its| its == name)
-                    && self.handle.is_at(run).is_ok_and(|is_ours| !is_ours)
-            };
-            let claim =
-                |etcd: &Etcd| etcd.claim_for_folder(&path, last_path, |noted| is_another(Path::new(noted)));
-            Etcd::new(members.to_vec(), name)
-                .and_then(|etcd| etcd.at_any_member(claim))
-                .map_err(|line| anyhow!("{line}; check etcd, and start again"))
+        let unreachable = |line| anyhow!("{line}; check etcd, and start again");
+        let keys_of = |name: &str| Etcd::new(members.to_vec(), name).map_err(unreachable);
+        let us = Owner { path: host::path_text(&self.path)?, identity: Some(self.handle.identity()?) };
+        let name = match name_in(&self.path) {
+            None => format!("up-{:016x}", host::random()),
+            Some(old) => {
+                let (keys, unnoted) = (keys_of(&old)?, self.recorded_owner());
+                let claim = keys.at_any_member(|etcd| etcd.claim_for(&us, unnoted.as_ref()));
+                let Some(original) = claim.map_err(unreachable)? else { return Ok(old) };
+                let name = format!("{}.{:016x}", without_suffix(&old), host::random());
+                let place = Path::new(&original.path);
+                let is_in_sight =
+                    name_in(place) == Some(old) && matches!(self.handle.is_at(place), Ok(false));
+                if !is_in_sight {
+                    keys.at_any_member(|etcd| etcd.copy_record_to(&name)).map_err(unreachable)?;
+                }
+                logging::notice(&format!(
+                    "{} is a copy of {}, and goes on as a job of its own",
+                    us.path, original.path
+                ));
+                name
+            }
         };
-        if let Some(name) = name_in(&self.path) {
-            let Some(original) = original_of(&name)? else { return Ok(name) };
-            logging::notice(&format!("{path} is a copy of {original}, and goes on as a job of its own"));
-        }
-        let name = format!("up-{:016x}", host::random());
-        original_of(&name)?;
+        keys_of(&name)?.at_any_member(|etcd| etcd.claim_for(&us, None)).map_err(unreachable)?;
         self.save(ETCD_JOB, &name)?;
         Ok(name)
+    }
+
+    /// Where the folder was when a master last ran in it.
+    fn recorded_owner(&self) -> Option<Owner> {
+        let saved = Self::master_dirs(&self.path).iter().find_map(|dir| FileLedger::read(dir).ok()?)?;
+        let path = Path::new(&saved.logbook.corpus.manifest).parent()?.to_str()?.into();
+        Some(Owner { path, identity: None })
     }
 
     /// The `--workers` that last set the membership. Operators may have changed that since.
@@ -245,4 +259,9 @@ impl RunFolder {
         let entries = fs::read_dir(run.join("masters")).into_iter().flatten().flatten();
         entries.map(|entry| entry.path()).collect()
     }
+}
+
+/// The part of a name in etcd that a folder shares with its copies.
+pub fn without_suffix(name: &str) -> &str {
+    name.split_once('.').map_or(name, |(stem, _)| stem)
 }

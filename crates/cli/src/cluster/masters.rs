@@ -5,7 +5,7 @@ use reshuffle_program::{flags::NodeFlags, ports::free_ports};
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::record::JobName;
 
-use super::folder::RunFolder;
+use super::folder::{RunFolder, without_suffix};
 
 /// Fails now if the masters could not be elected. A master would wait for etcd, and say so only in its log.
 pub fn check_election(nodes: &NodeFlags) -> Result<()> {
@@ -29,7 +29,9 @@ pub fn job_name(nodes: &NodeFlags, folder: &RunFolder, stored: Option<&JobName>)
             )
         }
         // It is the name in etcd too, and so outlasts the nodes' folders.
-        (None, None) if nodes.masters > 1 => Ok(Some(folder.name_in_etcd(&nodes.etcd.urls()?)?.parse()?)),
+        (None, None) if nodes.masters > 1 => {
+            Ok(Some(without_suffix(&folder.name_in_etcd(&nodes.etcd.urls()?)?).parse()?))
+        }
         (given, stored) => Ok(given.or(stored).cloned()),
     }
 }

@@ -96,7 +96,6 @@ impl Cluster {
         );
         let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
         indexing::note_as_chosen(&folder.manifest());
-        indexing::note_as_chosen(&folder.manifest());
         indexing::stage_all(corpus, &manifest)?;
         check_disk(&manifest, nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.

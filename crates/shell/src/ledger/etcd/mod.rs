@@ -5,7 +5,7 @@
 //! /reshuffle/JOB/RUN/record/*
 //!                           the job record, written only on condition that the writer holds that lease,
 //!                           and that the record is as it left it
-//! /reshuffle/JOB/folder     under `reshuffle up`, where the job's folder was when it last started
+//! /reshuffle/JOB/folder     under `reshuffle up`, the folder that these keys belong to
 //! /reshuffle/JOB/masters    under `reshuffle run`, the launch that led last, and its masters' addresses
 //! ```
 
@@ -13,6 +13,7 @@ mod election;
 mod folder_copy;
 mod gateway;
 mod lease;
+mod owner;
 mod parts;
 mod resolver;
 mod runs;
@@ -29,6 +30,7 @@ pub use self::{
     folder_copy::FolderCopy,
     gateway::member_url,
     lease::Lease,
+    owner::Owner,
     runs::EtcdLedger,
 };
 
@@ -83,35 +85,6 @@ impl Etcd {
     /// Succeeds if etcd answers, and lets us read the job's keys.
     pub fn check(&self) -> Result<(), String> {
         self.leading_lease(ANSWER_WITHIN).map(drop)
-    }
-
-    /// Notes that the job's folder is at `path`, unless it `is_still_at` the one that is noted, which is then returned.
-    /// `unnoted` stands in where none is, as after 0.1.0.
-    pub fn claim_for_folder(
-        &self,
-        path: &str,
-        unnoted: Option<&str>,
-        is_still_at: impl Fn(&str) -> bool,
-    ) -> Result<Option<String>, String> {
-        let key = to_base64(&self.folder_key);
-        loop {
-            let answer = self.gateway.call("kv/range", &json!({ "key": key }), ANSWER_WITHIN)?;
-            let value = answer["kvs"].get(0).map(|pair| &pair["value"]);
-            let noted = value.map(|value| String::from_utf8_lossy(&from_base64(value)).into_owned());
-            match noted.or(unnoted.map(Into::into)) {
-                Some(noted) if value.is_some() && noted == path => return Ok(None),
-                Some(noted) if is_still_at(&noted) => return Ok(Some(noted)),
-                _ => {}
-            }
-            let is_unchanged = value.map_or_else(
-                || is_absent(&key),
-                |value| json!({ "key": key, "target": "VALUE", "value": value }),
-            );
-            let put = json!({ "request_put": { "key": key, "value": to_base64(path) } });
-            if self.transact(&[is_unchanged], vec![put])? {
-                return Ok(None);
-            }
-        }
     }
 
     /// Notes where a launch that leads has its masters, so that it can be found while it has no leader.
