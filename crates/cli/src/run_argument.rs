@@ -117,6 +117,12 @@ impl RunArgument {
         later.unwrap_or(known)
     }
 
+    /// Whether another master may have a later record than the one that gave this status. The folder of `up` has
+    /// the records of them all.
+    pub fn may_be_outdated(&self, status: &Status) -> bool {
+        !status.leads && !status.masters.is_empty() && RunFolder::master_dirs(Path::new(&self.run)).is_empty()
+    }
+
     /// A folder stands only for the masters that run in it. The port of a job that has stopped may since have gone
     /// to another, with the same settings.
     fn is_ours(&self, master_dirs: &[PathBuf], live: &Status) -> bool {

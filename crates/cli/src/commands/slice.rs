@@ -67,6 +67,12 @@ pub fn run(args: Args) -> Result<()> {
         args.members.is_some() || !args.run.has_outlived(&status)?,
         "this machine has since been in a later launch, which may have other members; give that one's master, or --members"
     );
+    ensure!(
+        args.members.is_some() || !args.run.may_be_outdated(&status),
+        "no leader answers, and another of the job's masters may have changed the members; give --members \
+         (this one last knew {})",
+        status.members.names().join(",")
+    );
     let members = args.members.unwrap_or(status.members);
     let worker = members.index_of(&args.worker);
     let worker =
