@@ -11,7 +11,7 @@ use std::{
 use reshuffle_node::{LinkId, Time};
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::{
-    control::{Launch, Release},
+    control::{JobState, Launch, Release},
     local::{LocalRank, Request},
 };
 
@@ -196,12 +196,15 @@ impl Barrier {
     }
 
     /// What all ranks have asked for, under a membership that they can accept.
-    pub fn asking(&self, roster: &Membership) -> Option<&Portion> {
+    pub fn asking(&self, job: &JobState, worker: &str) -> Option<&Portion> {
         let portion = &self.first_ask().filter(|_| self.all_have_asked())?.portion;
-        self.asks
-            .values()
-            .all(|Word { ask, .. }| ask.portion == *portion && ask.accepts(roster))
-            .then_some(portion)
+        // An ask for a release that was made without this worker is for that very release, unless it names other
+        // members. To pass it on would have the epoch redone, and its samples trained on twice.
+        let missed = job.release.as_ref().filter(|release| !release.members.contains(worker));
+        let counts = |ask: &Ask| {
+            ask.accepts(&job.roster.members) && !missed.is_some_and(|it| ask.is_met_by(it, job.roster.launch))
+        };
+        self.asks.values().all(|Word { ask, .. }| ask.portion == *portion && counts(ask)).then_some(portion)
     }
 
     /// The first position that any rank will read, if all of them have asked for an early start.

@@ -204,7 +204,7 @@ impl TrainerSessions {
 
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
     pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
-        self.barrier.asking(&state.job.roster.members).filter(|_| self.lease_file.says(NO_LEASE))
+        self.barrier.asking(&state.job, &self.name).filter(|_| self.lease_file.says(NO_LEASE))
     }
 
     /// The epoch that trainers still read, after a later one was released on a request that they had taken back.
@@ -333,10 +333,12 @@ impl TrainerSessions {
         {
             Some(format!("another program on {name} to stop asking for {}", first.portion))
         } else if let Some(missed) = missed {
-            Some(format!("{missed} to be redone, since it was released without {name}; or ask for the next"))
+            Some(format!(
+                "{missed} to be redone, since it was released without {name}; ask for the next, or give members= on every member"
+            ))
         } else if !silent_ranks.is_empty() {
             Some(format!("local rank {} of {name} to ask for {}", silent_ranks.join(", "), first.portion))
-        } else if self.barrier.asking(roster).is_none() {
+        } else if self.barrier.asking(&state.job, &self.name).is_none() {
             let members = some_of(roster.names().iter());
             Some(format!("the membership to become the one asked for (it is {members})"))
         } else {
