@@ -93,13 +93,6 @@ fn with_credentials_a_wiped_worker_gets_its_name_in_the_end() {
     assert_eq!(claimed_for(12).status(0).epoch, Some(1));
 }
 
-/// With one key for all workers this is the test above message for message, and only one of the two can pass.
-#[test]
-#[ignore = "a known issue"]
-fn no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down() {
-    assert_eq!(claimed_for(12).status(0).epoch, Some(0));
-}
-
 #[test]
 fn an_incarnation_that_was_overheard_takes_no_name() {
     let mut job = with_credentials();
