@@ -206,7 +206,8 @@ def test_a_former_leader_gives_no_slice_of_members_that_the_job_has_left(up, cor
 
 def test_a_former_leader_gives_no_slice_of_earlier_members_once_the_job_has_stopped(up, corpus):
     said, keys = slice_of_a_former_leader(up, "m1")
-    assert (said.returncode, said.stdout) == (2, "") and "give --members" in said.stderr
+    assert (said.returncode, said.stdout) == (2, "")
+    assert "give --members" in said.stderr
     told = subprocess.check_output([*said.args, "--members", "w0,w1"], text=True)
     assert list(map(json.loads, told.splitlines())) == keys
 
