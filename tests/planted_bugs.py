@@ -196,7 +196,7 @@ BUGS = {
         ("master/src/requests.rs", "_ => request.is_committed,", "_ => request.was_proposed,"),
     ],
     "found a named job with no init": [
-        ("master/src/motions.rs", "Some(_) => self.director.logbook().has_init,", "Some(_) => true,"),
+        ("master/src/motions.rs", "Some(_) => self.has_a_valid_init(),", "Some(_) => true,"),
     ],
     "believe a forged record": [
         ("master/src/council/seals.rs", "self.key.is_none() || self.seal_of", "true || self.seal_of"),

@@ -1,6 +1,6 @@
 //! What to put to the next ballot: the founding or a launch, an operator's request, an eviction, or a release.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_agreement::{Quorum, Word};
 use reshuffle_node::{LinkId, Outbox, Time};
@@ -8,6 +8,9 @@ use reshuffle_plan::Membership;
 use reshuffle_wire::{control::Term, record::Decisions};
 
 use crate::{Master, council::Motion, requests::Wish, roster};
+
+/// Time for running workers to find the master that was given `init`, and for it to try the other masters.
+const INIT_IS_FRESH_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -68,9 +71,17 @@ impl Master {
     pub(crate) fn may_found(&self) -> bool {
         match self.config.job {
             _ if self.config.launch.is_some() => true,
-            Some(_) => self.director.logbook().has_init,
+            Some(_) => self.has_a_valid_init(),
             None => self.council.has_etcd() || self.is_listed_first,
         }
+    }
+
+    /// Another master may have founded the job since `init` was given here. So an old one founds it only if all
+    /// listed masters answer.
+    fn has_a_valid_init(&self) -> bool {
+        let is_fresh = self.init_given_at.is_some_and(|at| self.decided_at < at + INIT_IS_FRESH_FOR);
+        self.director.logbook().has_init
+            && (is_fresh || self.council.latest().is_some() || self.council.missing_master().is_none())
     }
 
     /// Whether it has a `--job` that no record has, and has yet to be told to give it to one.

@@ -69,6 +69,7 @@ impl Master {
         }
         if matches!(wish, Wish::Init) && !self.has_named_record() {
             self.director.set_has_init(true);
+            self.init_given_at = Some(now);
         }
         self.requests.insert(link, Request { wish, made_at: now, was_proposed: false, is_committed: false });
     }

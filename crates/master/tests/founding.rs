@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Job, change, config, named};
-use reshuffle_wire::control::ToMaster;
+use reshuffle_wire::{control::ToMaster, record::JobHolder};
 
 #[test]
 fn a_named_job_is_founded_only_by_init_and_only_once_all_its_workers_have_come() {
@@ -37,6 +37,44 @@ fn a_new_job_begins_while_its_standby_is_not_running() {
         job.restart_master(1);
         assert!(job.begun().status(0).leads);
     }
+}
+
+#[test]
+fn an_old_init_founds_no_job_while_a_listed_master_is_silent() {
+    for restarts in [true, false] {
+        let mut job = Job::new(named(1), 2);
+        job.route(&[0], None);
+        job.stop_master(0);
+        assert!(job.confirms(1, ToMaster::Init));
+        if restarts {
+            job.restart_master(1)
+        } else {
+            job.run_for(20)
+        }
+        job.route(&[0], Some(1));
+        job.run_for(10);
+        assert!(job.status(1).run.is_none() && job.advice(1).contains("reshuffle init"));
+        assert!(job.confirms(1, ToMaster::Init) && job.leads(1));
+    }
+}
+
+#[test]
+fn a_blank_master_takes_the_run_with_its_name_before_an_unnamed_one_that_more_workers_bring() {
+    let (mut job, unnamed) = (Job::running(1, 1), Job::new(config(2), 1).begun());
+    let run = job.status(0).run;
+    let mut record = unnamed.workers[0].holder.record().unwrap().clone();
+    record.run.0 = !run.unwrap().0;
+    job.route(&[0], None);
+    job.wipe_master(0);
+    for name in ["x0", "x1"] {
+        let stranger = job.start_worker(name);
+        job.workers[stranger].job = None;
+        job.workers[stranger].holder = JobHolder::new(record.number, record.clone());
+    }
+    job.run_for(2);
+    assert_eq!(job.status(0).run, Some(record.run));
+    job.route(&[0], Some(0));
+    assert_eq!((job.leads(0), job.status(0).run), (true, run));
 }
 
 #[test]

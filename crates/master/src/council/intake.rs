@@ -77,7 +77,7 @@ impl Council {
         if let Some(how) = self.config.contradiction(label) {
             return Some(of_another_job(how));
         }
-        if self.admits_run(label) || self.is_outvoted(now, name, label.run) {
+        if self.admits_run(label) || self.is_outvoted(now, name, label) {
             return None;
         }
         let ours = self.latest()?;
@@ -99,16 +99,19 @@ impl Council {
             || is_settled && theirs.job.id == ours.job.id && theirs.number.launch < ours.number.launch
     }
 
-    /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
-    fn is_outvoted(&mut self, now: Time, name: &str, run: RunId) -> bool {
-        let Some(ours) = self.latest().map(|it| it.run).filter(|_| !self.has_own_record()) else {
-            return false;
-        };
+    /// Notes that a worker brings another run. Returns whether a blank master is to change to that. A run that has the
+    /// master's `--job` goes before one with no name, however many bring each.
+    fn is_outvoted(&mut self, now: Time, name: &str, label: &RecordLabel) -> bool {
+        let Some(record) = self.latest().filter(|_| !self.has_own_record()) else { return false };
+        let has_our_name = |name: &Option<JobName>| name.is_some() && *name == self.config.job;
+        let by_name = has_our_name(&label.name).cmp(&has_our_name(&record.payload.name));
+        let (ours, run) = (record.run, label.run);
         let others = &mut self.intake.of_other_runs;
         others.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
         others.insert(name.into(), (run, now));
         let with_ours = self.remotes.values().filter(|it| !it.is_ledger() && it.has_record_of(ours)).count();
-        let is_outvoted = others.values().filter(|(other, _)| *other == run).count() > with_ours;
+        let with_theirs = others.values().filter(|(other, _)| *other == run).count();
+        let is_outvoted = by_name.then(with_theirs.cmp(&with_ours)).is_gt();
         if is_outvoted {
             self.intake.favoured_run = Some(run);
         }
