@@ -99,6 +99,24 @@ def test_a_line_that_contradicts_a_named_job_deletes_it_only_on_the_users_word(s
     assert epochs_in(tmp_path / "a") == []
 
 
+def test_machines_that_missed_a_new_job_do_not_bring_the_deleted_one_back(site, corpus, tmp_path):
+    go_on(site, corpus, "abc", 0, "--job", "mine")
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    grown = corpus | {"new": b"new"}
+    go_on(site, grown, "ad", 0, "--job", "mine", "--new-job")
+    for hosts in ("abc", "ba"):
+        assert_refused_by_all(
+            site.launch(hosts, "--job", "mine", command=["true"]), "two jobs have this --job"
+        )
+    assert epochs_in(tmp_path / "a") == [0]
+    go_on(site, grown, "adb", 1, "--job", "mine")
+
+
+def test_a_new_name_on_new_machines_takes_nothing_from_an_unnamed_job_in_etcd(site, corpus, etcd):  # noqa: F811
+    go_on(site, corpus, "a", 0, "--etcd", etcd.url, "--members", "w7")
+    assert go_on(site, corpus, "b", 0, "--etcd", etcd.url, "--job", "mine") == ["w0"]
+
+
 @pytest.mark.parametrize("known_by", ["its head", "a worker's machine", "the cache", "etcd"])
 def test_a_requeue_goes_on_with_the_jobs_own_samples(site, corpus, tmp_path, request, known_by):
     flags = [

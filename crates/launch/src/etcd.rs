@@ -30,7 +30,9 @@ impl Launch {
         let look = || {
             let record = decisions_in(&etcd)?;
             *stranger = seen;
-            let is_first = record.is_none() && self.args.job_name.name().is_some();
+            // Only folders tie a new name to an unnamed job. Its record in etcd outlasts it, and would fit every name.
+            let is_first =
+                record.is_none() && self.args.job_name.name().is_some() && !known_launches.is_empty();
             let record = record.filter(|it| it.spec.id() == job.id);
             let writer = record.as_ref().map(|it| (job.id, it.roster.launch.id));
             if let Some(awaited) = stranger.objection(self, &etcd, writer, is_strange)? {

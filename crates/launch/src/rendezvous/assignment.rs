@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use reshuffle_node::names::some_of;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::control::LaunchId;
 
@@ -196,6 +197,27 @@ pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
         }
     }
     jobs
+}
+
+/// Machines that missed a `--new-job` still hold the job that it deleted. A launch resumes the job that most folders
+/// hold and deletes any other, so this fails unless that is also the one that ran last.
+pub fn check_one_job_has_the_name(machines: &[&Arrival]) -> Result<(), String> {
+    let named = || {
+        let held = machines.iter().filter_map(|machine| Some((machine, machine.last.as_ref()?)));
+        held.filter(|(machine, last)| last.name().is_some() && !machine.wants_a_new_job)
+    };
+    let Some((_, latest)) = named().max_by_key(|(_, last)| last.id) else { return Ok(()) };
+    let hosts_of = |job| named().filter(move |(_, last)| last.job == job).map(|(machine, _)| &machine.host);
+    let to_beat = hosts_of(latest.job).count();
+    match named().find(|(_, last)| last.job != latest.job && hosts_of(last.job).count() >= to_beat) {
+        Some((_, earlier)) => Err(format!(
+            "two jobs have this --job: the one that ran last is on {}, and an earlier one on {}; delete the job's \
+             folder in --dir on the machines that have the one you do not want",
+            some_of(hosts_of(latest.job)),
+            some_of(hosts_of(earlier.job))
+        )),
+        None => Ok(()),
+    }
 }
 
 /// The names of `members`, and then `w0`, `w1` and so on.

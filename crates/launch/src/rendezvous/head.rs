@@ -150,6 +150,7 @@ impl Head {
         let counted = succession::without_strangers(&as_they_came);
         let arrivals: Vec<_> = counted.iter().map(|arrival| &**arrival).collect();
         let roles = assignment::roles(&arrivals, &self.settings)?;
+        assignment::check_one_job_has_the_name(&as_they_came)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
         let may_go_on = succession::launches_that_may_go_on(&arrivals);

@@ -87,6 +87,8 @@ pub struct Arrival {
     /// It is not ready until that launch is out of the way.
     #[serde(default)]
     pub answers_for_last: bool,
+    /// `--new-job`
+    pub wants_a_new_job: bool,
     #[serde(default)]
     pub disk: DiskLimit,
     #[serde(default)]

@@ -38,6 +38,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         head_address: if number == 0 { own(0) } else { [10, 0, 0, 100] }.into(),
         may_run: NodeKind::ALL.into(),
         last: None,
+        wants_a_new_job: false,
         answers_for_last: true,
         vote: None,
         released: None,

@@ -6,6 +6,7 @@ use super::{
     ANSWER_WITHIN, Etcd,
     gateway::{from_base64, to_base64},
     is_absent,
+    runs::range_of,
 };
 
 /// Between the two fields of an [`Owner`]. No path has it.
@@ -65,10 +66,7 @@ impl Etcd {
     /// Copies the job's record, as it is at one moment, to a name that nobody uses yet.
     pub fn copy_record_to(&self, job: &str) -> Result<(), String> {
         let (start, target) = (&self.root, self.of_job(job).root);
-        // '0' is the character after the '/' in which a root ends.
-        let end = format!("{}0", &start[..start.len() - 1]);
-        let range = json!({ "key": to_base64(start), "range_end": to_base64(end) });
-        let answer = self.gateway.call("kv/range", &range, ANSWER_WITHIN)?;
+        let answer = self.gateway.call("kv/range", &range_of(start), ANSWER_WITHIN)?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             let key = String::from_utf8_lossy(&from_base64(&pair["key"])).into_owned();
             if ![&self.leader_key, &self.folder_key, &self.masters_key].contains(&&key) {

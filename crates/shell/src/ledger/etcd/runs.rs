@@ -105,7 +105,7 @@ impl Etcd {
 }
 
 /// All keys with a prefix that ends in '/'. '0' is the next character.
-fn range_of(prefix: &str) -> Value {
+pub(super) fn range_of(prefix: &str) -> Value {
     json!({ "key": to_base64(prefix), "range_end": to_base64(format!("{}0", prefix.trim_end_matches('/'))) })
 }
 
