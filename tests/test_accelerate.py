@@ -5,7 +5,7 @@ import json
 import pickle
 import weakref
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import pytest
 import torch
@@ -135,7 +135,9 @@ def program(
             if number_of(batch) in skips:
                 continue
             with accelerator.accumulate(model):
-                train(batch)
+                for part in batch["x"].chunk(2 if way == "two steps for a batch" else 1):
+                    visit("part" if number_of(batch) else "first part")
+                    train({"x": part})
             if tells in ("count", "marks") and accelerator.sync_gradients:
                 loader.commit(at, ahead=wrap not in (iter, passing_over_errors))
             visit("step")
@@ -197,6 +199,7 @@ UNUSUAL = {
         "raises": (0, 3, 6),
         "expected": samples((0, 3, 6)),
     },
+    "two steps for a batch": {"way": "two steps for a batch"},
     "between two optimizers": {"way": "in turns"},
     **{way: {"way": way} for way in ("own backward", "by hand", "by hand, own backward, keeps gradients")},
 }
@@ -223,6 +226,11 @@ def test_a_checkpoint_between_two_optimizers_steps_is_refused(up, tmp_path):
 def test_an_optimizer_that_never_steps_vouches_for_no_batch(up, tmp_path, way):
     row = {"way": way, "points": ("step",)}
     assert len(judge(*start_workers(up, tmp_path), tmp_path, row, is_told=False)) == 14
+
+
+def test_a_checkpoint_between_two_steps_on_one_batch_is_refused(up, tmp_path):
+    row = {"way": "two steps for a batch", "points": ("part",)}
+    assert judge(*start_workers(up, tmp_path), tmp_path, row, is_told=False)
 
 
 def resume_on_two_ranks(folder, rank, socket):
@@ -262,6 +270,16 @@ def test_gradients_may_wait_for_a_step_in_the_next_epoch(open_dataset, order):
     assert (naming.next_pass_length(), numbers_in(naming)) == (14, order[96:])
     with pytest.raises(reshuffle.PositionUnknown, match="set_epoch"):
         numbers_in(counting)
+
+
+def test_a_resumed_rest_may_be_shorter_than_a_step(open_dataset, order):
+    (accelerator, loader), model = prepared(open_dataset()), Linear()
+    accelerator.prepare(torch.optim.SGD(model.parameters()))
+    loader.commit(len(list(islice(loader, 12))))
+    loader.load_state_dict(loader.state_dict())
+    for batch in islice(chain(loader, loader), 2):
+        accelerator.backward(model(**batch)["loss"])
+    assert model.trained_on == order[96:109]
 
 
 def test_a_watched_optimizer_may_be_scheduled_and_pickled(open_dataset):

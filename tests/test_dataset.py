@@ -214,7 +214,8 @@ def test_under_drop_last_only_the_datasets_length_ends_an_epoch(up, options):
     loader = DataLoader(dataset, BATCH, drop_last=True, **options)
     dataset.set_epoch(0)
     next(iter(DataLoader(dataset, 64, drop_last=True, num_workers=1)))
-    states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
+    with pytest.warns(UserWarning, match=r"consumed=len\(dataset\)"):
+        states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
     assert [it["resume_at"] for it in states] == [0] * 12
     assert dataset.state_dict(len(dataset))["resume_at"] == 1
     dataset.load_state_dict(states[-1])

@@ -227,6 +227,33 @@ def test_a_short_rest_that_is_read_with_no_commit_raises_until_an_epoch_is_named
     assert places_in(loader) == (ORDER[101:] if epoch else rest)
 
 
+def test_a_first_commit_raises_if_a_long_look_has_used_up_the_rest(socket):
+    list(islice(loader := resumed_after(socket, 8), 5))
+    with pytest.raises(reshuffle.PositionUnknown, match=r"peek\(n\)"):
+        train(loader, 1)
+
+
+def test_end_epoch_raises_after_a_long_look_at_the_next_pass(socket):
+    train(loader := new_loader(socket))
+    list(islice(loader, 4))
+    with pytest.raises(reshuffle.PositionUnknown, match="could mean epoch 0 or 1"):
+        loader.end_epoch()
+    assert rest_after(socket, loader.state_dict()) == ORDER[101:]
+
+
+def test_batches_that_untrained_leaves_owed_raise_in_a_loop_that_names_no_epoch(socket):
+    list(saver := new_loader(socket))
+    with pytest.warns(UserWarning, match="PositionUnknown"):
+        (loader := new_loader(socket)).load_state_dict(saver.state_dict(), untrained=2)
+    with pytest.raises(reshuffle.PositionUnknown, match="set_epoch"):
+        next(iter(loader))
+
+
+def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):
+    loader = new_loader(socket, resumed_after(socket, 12).state_dict(), collate_fn=raising_at(100))
+    assert [places_in(passing_over_errors(loader)) for _ in range(2)] == [[], ORDER[101:]]
+
+
 def test_a_look_that_stays_open_does_not_hold_a_short_rest_back(socket):
     loader = resumed_after(socket, 11)
     next(_look := iter(loader))
@@ -254,7 +281,8 @@ def test_owed_batches_raise_in_a_loop_that_neither_asks_for_an_epoch_nor_names_o
         loader = new_loader(socket, new_loader(socket, state).state_dict())
         with pytest.raises(reshuffle.PositionUnknown, match=r"next_epoch.*set_epoch.*end_epoch"):
             next(iter(loader))
-        assert (loader.next_epoch, places_in(loader)) == (0, ORDER[96:101])
+        with pytest.warns(UserWarning, match="starts elsewhere"):
+            assert (loader.next_epoch, places_in(loader)) == (0, ORDER[96:101])
 
 
 def test_a_loop_that_stops_at_its_last_batch_has_not_left_its_epoch(socket):

@@ -468,6 +468,23 @@ def test_lightning_may_be_given_an_epoch_loader(
                 assert fit(checkpoint) == order[trained:], checkpoint.name
 
 
+@pytest.mark.parametrize("before", ["a fit", "a short fit", "set_epoch", "load_state_dict"])
+def test_a_new_trainer_takes_an_epoch_loader_back_only_if_told(lightning_parts, open_dataset, order, before):
+    make_trainer, make_module, _ = lightning_parts
+    loader = EpochLoader(DataLoader(open_dataset(), 8))
+    if before.endswith("fit"):
+        make_trainer(max_epochs=1, max_steps=9 if "short" in before else -1).fit(make_module(), loader)
+    else:
+        loader.set_epoch(1)
+    if before == "load_state_dict":
+        loader.load_state_dict(loader.state_dict())
+    with pytest.raises(reshuffle.EpochRepeated):
+        make_trainer().fit(make_module(), loader)
+    loader.set_epoch(0)
+    make_trainer().fit(module := make_module(), loader)
+    assert module.model.trained_on == order
+
+
 def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short(
     lightning_parts, open_dataset, order, tmp_path
 ):

@@ -1,15 +1,18 @@
 """Training loops over an EpochLoader, each resumed from every save point. See loop_judge.py."""
 
 import copy
+import io
 from functools import partial
 from itertools import islice
 
 import pytest
 import torch
 from torch.utils.checkpoint import checkpoint
+from tqdm import tqdm
 
 from cluster import in_parallel
-from loop_judge import AHEAD, COUNTS, EPOCH_BATCHES, EPOCHS, MARKS, UNTOLD, judge, number_of, outcomes
+from loop_judge import AHEAD, COUNTS, EPOCH_BATCHES, EPOCHS, MARKS, UNTOLD, Run, judge, number_of, outcomes
+from reshuffle import Error, one_for_one
 from reshuffle.torch._length_check import LengthDiffers
 from wrappers import IN_STEP, PREFETCHERS, REGROUPERS, in_groups, joined, merged, on_device, pipe
 
@@ -455,3 +458,45 @@ def test_a_resumed_loop_may_find_its_last_batch(socket, find_last):
 def test_a_resumed_loop_that_goes_by_the_loaders_length_is_exact_or_raises(socket, find_last, wrapper):
     program = partial(steps_at_the_last_batch, find_last=find_last, wrap=WRAPPERS[wrapper])
     assert outcomes(socket, program, way_of(wrapper), LengthDiffers) == {"exact": 2, "refused": 6}
+
+
+@pytest.mark.parametrize("idiom", ["steps at its first", "the bar's total", "asks for both"])
+def test_other_ways_to_go_by_the_loaders_length_are_exact_or_raise(socket, idiom):
+    def program(run):
+        for _ in run.epochs:
+            total = run.loader.next_pass_length() if idiom == "asks for both" else None
+            for index, batch in enumerate(bar := tqdm(run.loader, file=io.StringIO(), total=total)):
+                run.loss(batch | {"at": index + 1}).backward()
+                last = bar.total if idiom == "the bar's total" else len(run.loader)
+                if (index + (idiom != "steps at its first")) % 4 == 0 or index + 1 == last:
+                    run.step()
+        run.waiting.clear()
+
+    assert set(outcomes(socket, program, COUNTS, Error)) == {"exact", "refused"}
+
+
+@pytest.mark.parametrize("ending", [Run.step, Run.drop, Run.save], ids=["steps after", "drops", "carries"])
+def test_a_loop_may_log_the_length_once_a_whole_pass_has_shown_that_it_does_not_go_by_it(socket, ending):
+    def program(run):
+        for epoch in run.named_epochs():
+            for number, batch in enumerate(run, 1):
+                print(number, "of", len(run.loader))
+                accumulating(run, batch)
+            if run.saves and not epoch:
+                run.saves.clear()
+            ending(run)
+
+    assert set(outcomes(socket, program, COUNTS, refusal=())) == {"exact"}
+
+
+@pytest.mark.parametrize(
+    "look",
+    [lambda it: islice(it, 5), lambda it: islice(it.through(one_for_one(WRAPPERS["one ahead"])), 1)],
+    ids=["five batches", "through a stage"],
+)
+def test_a_look_before_the_loop_never_uses_up_a_resumed_rest(socket, look):
+    def program(run):
+        list(look(run.loader))
+        epochs(run)
+
+    assert set(outcomes(socket, program, COUNTS, Error)) == {"exact", "refused"}

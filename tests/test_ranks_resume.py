@@ -67,6 +67,47 @@ def test_a_state_of_marks_serves_other_ranks_only_after_gather(up, tmp_path):
     on_two_machines(up, tmp_path, commit_other_marks)
 
 
+def count_past_a_bad_batch(rank, socket):
+    def train_on(state, batches=None):
+        loader, trained = new_loader(socket, state, 4, collate_fn=raising_at(17)), []
+        for number, batch in enumerate(islice(passing_over_errors(loader), batches), 1):
+            trained += places_in([batch])
+            loader.commit(number)
+        dist.barrier()
+        return loader, trained
+
+    state, trained = None, []
+    for _ in range(2):  # the second time, the ranks have resumed apart
+        loader, more = train_on(state, 4)
+        with pytest.warns(UserWarning, match=r"loader\.gather\(\)"):
+            own = of_rank_0(loader.state_dict())
+        with pytest.raises(reshuffle.PositionUnknown) if rank else nullcontext():
+            new_loader(socket, own)
+        loader.gather()
+        state, trained = of_rank_0(loader.state_dict()), trained + more
+    assert trained + train_on(state)[1] == [
+        it % 101 for it in range(rank, 102, 2) if it not in range(17, 24, 2)
+    ]
+
+
+def test_a_count_is_one_ranks_once_a_batch_has_raised_on_another(up, tmp_path):
+    run_group(tmp_path, count_past_a_bad_batch, [up(1).socket("w0")] * 2)
+
+
+def stand_at_one_batch(_rank, socket):
+    for stage, options in (reshuffle.one_for_one(ahead(1)), {}), (iter, {"untrained": 0}):
+        loader, resumed = (new_loader(socket, batch_size=4) for _ in range(2))
+        loader.set_epoch(0)
+        whole = places_in(loader.peek(13))
+        trained = train(loader.through(stage), 6)
+        resumed.load_state_dict(of_rank_0(loader.state_dict()), **options)
+        assert trained + places_in(resumed) == whole
+
+
+def test_a_count_behind_stages_serves_all_ranks_if_they_are_one_for_one_or_the_load_says_so(up, tmp_path):
+    run_group(tmp_path, stand_at_one_batch, [up(1).socket("w0")] * 2)
+
+
 def split_a_model(rank, socket):
     def replica(**options):
         return EpochLoader(DataLoader(Places(socket), 8, **options), dp_rank=0)
@@ -116,6 +157,20 @@ def save_unequal_counts(folder, rank, socket):
 
 def test_ranks_with_unequal_counts_of_samples_share_one_state(up, tmp_path):
     on_two_machines(up, tmp_path, partial(save_unequal_counts, tmp_path))
+
+
+def save_alone_between_common_saves(rank, socket):
+    _counts.PATIENCE_S = _counts.GLANCE_S = 3600
+    whole = rest_of(socket, {})
+    (dataset := Places(socket)).set_epoch(0)
+    list(islice(DataLoader(dataset, 4), 5))
+    alone = of_rank_0(None if rank else dataset.state_dict(consumed=8, alone=True))
+    common = of_rank_0(dataset.state_dict(consumed=17 + rank))
+    assert (rest_of(socket, alone), rest_of(socket, common)) == (whole[8:], whole[17 + rank :])
+
+
+def test_a_rank_that_says_it_saves_alone_waits_for_no_other(up, tmp_path):
+    on_two_machines(up, tmp_path, save_alone_between_common_saves)
 
 
 def save_on_one_rank(rank, socket):

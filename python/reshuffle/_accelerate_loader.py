@@ -16,7 +16,8 @@ from reshuffle import Error, StateMismatch
 from reshuffle._course import PEEK_BATCHES, Pass
 from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, end_of_pass, has_gradients
+from reshuffle.torch._epoch_loader import LoaderStages
+from reshuffle.torch._framework_loader import FrameworkLoader, end_of_pass, has_gradients, lost_counts
 from reshuffle.torch._frameworks import is_loader_state
 from reshuffle.torch._weights import checksums
 
@@ -105,8 +106,9 @@ class Slots:
 
     def _on_backward(self, accelerator: Accelerator) -> None:
         self.watch_optimizers()
+        has_new_batch = any(it._unworked() or it._strays for it in self.loaders.values())
         for loader in self.loaders.values():
-            loader.on_backward()
+            loader.on_backward(has_new_batch=has_new_batch)
         if accelerator.distributed_type == DistributedType.DEEPSPEED:  # which steps within `backward`
             for optimizer in accelerator._optimizers:
                 self._on_step(optimizer)
@@ -142,7 +144,7 @@ class Slots:
         return named
 
 
-class _PreparedStages(Staged):
+class _PreparedStages(LoaderStages):
     def __iter__(self) -> Any:
         batches = super().__iter__()
         self.loader.stages = self
@@ -167,7 +169,7 @@ class PreparedLoader(FrameworkLoader):
         self._slots, self._accelerator = slots, slots.accelerator
         self.stages: Staged | None = None
         """Those through which it was last read."""
-        self._lost_counts, self._has_lost_count = LostCounts(self), False
+        self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
         self._forget_batches()
 
@@ -217,25 +219,30 @@ class PreparedLoader(FrameworkLoader):
         if is_clean and isinstance(tally, Tally) and tally.attempts > tally.count and self._course.is_told:
             self._commit(end_of_pass(self) or tally.mark(tally.count))
 
-    def on_backward(self) -> None:
+    def on_backward(self, *, has_new_batch: bool) -> None:
         if moved := self._unworked():
             # Of several iterators over one pass, the others are peeks that are still open.
             tally = self._tally if self._tally in moved else list(moved)[-1]
             assert tally, "it is one of those that have moved"
-            is_lost = moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1
-            if is_lost and not self._has_lost_count:
-                self._has_lost_count = True
-                self._lost_counts.add()
+            if moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1:
+                self._lose_count()
             if self._is_step_due and not (self._has_stepped or self._program_commits):
                 self._doubt()
             self._tally, self._count, self._mark = tally, tally.count, tally.mark(tally.count)
         elif self._strays:
             self._mark = None
+        elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
+            self._lose_count()  # a batch has several steps, so the first does not cover it
         if moved or self._strays:
             self._stepped, self._has_gradients = set(), True
             self._is_step_due = self._accelerator.sync_gradients
         self._moved, self._strays = [], 0
         self._may_gather, self._program_has_committed_step = True, False
+
+    def _lose_count(self) -> None:
+        if not self._has_lost_count:
+            self._has_lost_count = True
+            self._lost_counts.add()
 
     def on_step(self, optimizer: Any) -> None:
         self._stepped.add(id(optimizer))
@@ -301,6 +308,8 @@ class PreparedLoader(FrameworkLoader):
 
     def _open_pass(self) -> Pass:
         self._check_has_slot()
+        if self._has_gradients and not self._unworked() and has_gradients(self._accelerator._optimizers):
+            self._course.current.may_be_a_look = False  # its batches wait for a step
         return super()._open_pass()
 
     def _check_has_slot(self) -> None:

@@ -1,6 +1,7 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
 import atexit
+import warnings
 from dataclasses import dataclass, field
 
 from reshuffle._commits import Commits
@@ -42,7 +43,7 @@ class Pass:
     ran_out_after: int = 0
     """Its batches, once an iterator has been asked for one more."""
     may_be_a_look: bool = False
-    """Whether it is so short a rest that a look at the first batches reads it through."""
+    """Whether it is a resumed rest, which a look at the first batches may have read through."""
     is_ended: bool = False
     """Whether `end_epoch` has been called for it."""
 
@@ -74,6 +75,8 @@ class Course:
         """Whether a framework names every epoch, so that no pass follows another by itself."""
         self.is_told = False
         """Whether commits account for the batches that are handed out."""
+        self.is_staged = False
+        """Whether stages read it, whose marks end with their pass."""
         self._job = job
         self.commits = Commits(self._edge(0))
         self.current = Pass(self._edge(0), 0)
@@ -114,6 +117,12 @@ class Course:
         return self._loaded_start if self._loaded and is_untouched else None
 
     def commit(self, mark: Mark) -> None:
+        rest, is_first_word = (
+            self._previous,
+            not (self.is_told or self.commits.latest or self.current.is_named),
+        )
+        if rest and rest.may_be_a_look and mark.epoch > rest.epoch and is_first_word:
+            raise _rest_was_not_committed(rest.epoch)
         is_new = mark != self.commits.latest
         self.commits.add(mark)
         if is_new:
@@ -154,6 +163,11 @@ class Course:
         has_begun = ending.is_read_through or ending.furthest.attempts > PEEK_BATCHES or self._has_commit()
         if previous and not previous.is_ended and not has_begun:
             ending = previous
+        elif previous and not (previous.is_ended or ending.is_named or self._has_commit()):
+            raise PositionUnknown(
+                f"end_epoch() could mean epoch {previous.epoch} or {ending.epoch}, of which some batches "
+                "have been read since. Call it before that look, or look with loader.peek(n)"
+            )
         if spans := ending.furthest.spans:
             ending.is_ended = True
             self.commits.add(self.mark(spans[-1], len(spans[-1])))
@@ -172,6 +186,11 @@ class Course:
             _passed_over.setdefault(self.start, True)
         return self.epoch + self._is_finished()
 
+    def is_past(self, epoch: int) -> bool:
+        """Whether naming this epoch would go back."""
+        start = self.resumes_from
+        return epoch < (start.epoch if start else self.epoch + (self._is_finished() or self._has_commit()))
+
     def set_epoch(self, epoch: int) -> None:
         current, start = self.current, self.resumes_from
         self._awaits_loop, self._marked_epoch = False, 0
@@ -185,7 +204,7 @@ class Course:
             self._jump(Pass(self._edge(epoch), epoch, is_named=True), self._edge(epoch))
         elif self._is_finished():
             # This pass may only evaluate, so the position stays until it has a commit.
-            self.commits = Commits(self.position, self.commits.step_batches)
+            self.commits = Commits(self.position)
             self._loaded, self.current = None, Pass(self._edge(epoch), epoch, is_named=True)
             self._previous = current
         elif self._has_commit():
@@ -209,16 +228,18 @@ class Course:
         if self.is_led:
             return current
         if current.may_be_a_look:
-            raise PositionUnknown(
-                f"the few batches that the resume had left of epoch {self.epoch} were read, and none was "
-                "committed. If that was only a look, use loader.peek(n) for it. If they are in training, "
-                "call loader.set_epoch(epoch) before each pass"
-            )
+            raise _rest_was_not_committed(self.epoch)
         if self._awaits_loop:
             raise PositionUnknown(
                 f"epoch {self._read_epoch} was read to its end, but its last batches were not committed. "
                 "Start the loop at loader.next_epoch to give them a pass, or call loader.set_epoch(epoch) "
                 "before each pass. If the loop drops them on purpose, call loader.end_epoch() before saving"
+            )
+        if self._has_left and self.resumes_from and not (current.is_named or current.tallies):
+            warnings.warn(
+                f"this pass has only the batches that epoch {self.epoch} still owes, since the program has "
+                "read loader.next_epoch. If its loop starts elsewhere, call loader.set_epoch(epoch)",
+                stacklevel=2,
             )
         return current
 
@@ -229,7 +250,7 @@ class Course:
     def begin_at(self, start: Position) -> None:
         """Moves the start of the current pass, since the dataset has resumed from a state of its own."""
         self.current.start = start
-        self.commits = Commits(start, self.commits.step_batches)
+        self.commits = Commits(start)
 
     def hand_out(self, tally: Tally, mark: Mark, *, has_failed: bool) -> None:
         current = self.current
@@ -241,8 +262,8 @@ class Course:
         if tally.is_marked or mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
-            is_short_rest = tally.attempts <= PEEK_BATCHES and current.start.is_mid_epoch
-            current.may_be_a_look = is_short_rest and not tally.is_marked
+            is_a_rest = current.start.is_mid_epoch and tally.count > 0
+            current.may_be_a_look = is_a_rest and (self.is_staged or not tally.is_marked)
             current.is_read_through, self._read_epoch = True, mark.epoch
 
     def run_out(self, ended: Pass) -> None:
@@ -252,7 +273,7 @@ class Course:
     def saved(self) -> Saved:
         if self._has_handed_out and not self.is_told and (untold := self.untold()):
             return untold
-        position, step = self.position, self.commits.step_batches
+        position = self.position
         owes_read = self._read_epoch >= position.next_epoch
         named = max(self._loop_epoch, position.next_epoch)
         return Saved(
@@ -261,7 +282,6 @@ class Course:
             read_epoch=self._read_epoch if owes_read else None,
             has_left=owes_read and self._has_left and self._loop_epoch <= self._read_epoch,
             marked_epoch=self._marked_epoch if self._marked_epoch > named else 0,
-            step_batches=step if step > 1 and position.is_mid_epoch and not self.is_led else 0,
         )
 
     def load(self, saved: Saved, start: Position | None = None) -> None:
@@ -273,7 +293,6 @@ class Course:
         self._read_epoch = -1 if saved.read_epoch is None else saved.read_epoch
         self._has_left, self._marked_epoch = saved.has_left, saved.marked_epoch
         self._awaits_loop = saved.has_left or bool(saved.marked_epoch)
-        self.commits.step_batches = saved.step_batches
 
     def untold(self) -> Saved | None:
         """The state that says only what has been handed out. None if nothing has."""
@@ -298,7 +317,9 @@ class Course:
             return False
         if latest and latest.is_last and latest.epoch == current.epoch:
             return True
-        return current.is_read_through and (self._has_commit() or not current.may_be_a_look)
+        # A program that has never committed may only be reading. If it is not, its first commit raises.
+        is_in_doubt = current.may_be_a_look and (self.is_told or current.furthest.attempts <= PEEK_BATCHES)
+        return current.is_read_through and (self._has_commit() or not is_in_doubt)
 
     def _move_on(self, *, is_named: bool) -> None:
         """Goes to the next epoch. What is not committed stays owed."""
@@ -307,7 +328,7 @@ class Course:
 
     def _jump(self, to: Pass, position: Position) -> None:
         self._has_handed_out = self._has_left = False
-        self.commits = Commits(position, self.commits.step_batches)
+        self.commits = Commits(position)
         self.current, self._previous, self._loaded, self._read_epoch = to, None, None, -1
 
     def _entry(self, epoch: int) -> Position:
@@ -316,3 +337,11 @@ class Course:
 
     def _edge(self, epoch: int) -> Position:
         return Position.edge(self._job, epoch)
+
+
+def _rest_was_not_committed(epoch: int) -> PositionUnknown:
+    return PositionUnknown(
+        f"all batches that the resume had left of epoch {epoch} were read, and none was committed. If that "
+        "was only a look, use loader.peek(n) for it. If they are in training, call loader.set_epoch(epoch) "
+        "before each pass"
+    )

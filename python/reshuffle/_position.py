@@ -95,6 +95,8 @@ class Saved:
     """The epoch into which marks had run on since the last commit, if batches of an earlier one are owed."""
     step_batches: int = 0
     """How many batches a commit covers, if the loop accumulates."""
+    steps_at_end: bool | None = None
+    """Whether such a loop was seen to take a short step at the end of a whole pass, or not to."""
     had_group: bool = False
     """Whether a process group on several machines saved it. In mid-epoch the dataset's state says so."""
     untold: dict[str, Any] | None = None
@@ -132,7 +134,8 @@ class Saved:
         trained = known - untrained
         while trained > len(spans[0]):
             trained -= len(spans.pop(0))
-        return Saved(spans[0].position_after(trained), read_epoch=read_epoch)
+        position = spans[0].position_after(trained)
+        return Saved(position, read_epoch=read_epoch, has_left=read_epoch >= position.next_epoch)
 
     def by_rank(self) -> dict[str, Position]:
         return {rank: Position(**it["position"]) for it in self.ranks or () for rank in it["of"]}
@@ -152,7 +155,8 @@ class Saved:
         if (position := self.by_rank().get(rank)) is None:
             raise PositionUnknown(
                 f"this state has the position of rank {self.ranks[0]['of'][0]} but not of rank {rank}, and "
-                "ranks that commit marks may stand at different batches. Load each rank's own state, on the "
-                "same machines and ranks. To save one state for all, first call loader.gather() on every rank"
+                "marks or a batch that raised may have set them apart. Load each rank's own state, on the "
+                "same machines and ranks. To save one state for all, first call loader.gather() on "
+                "every rank. If all ranks stood at the same batch, load this one with untrained=0"
             )
         return position

@@ -8,8 +8,8 @@ from transformers.trainer_utils import has_length
 
 from reshuffle import StateMismatch
 from reshuffle._marks import Staged, StagedTally, Tally
-from reshuffle.torch import EpochLoader
-from reshuffle.torch._framework_loader import LostCounts, end_of_pass
+from reshuffle.torch._epoch_loader import EpochLoader, LoaderStages
+from reshuffle.torch._framework_loader import end_of_pass, lost_counts
 
 TO_COMMIT = (
     "have get_train_dataloader() return super().get_train_dataloader().through(one_for_one(Wrapper)), and "
@@ -36,7 +36,7 @@ class Steps(TrainerCallback):
         )
         loader.set_epoch(0)
         loader.commit(0)
-        self._lost_counts, self._control = LostCounts(loader), TrainerControl()
+        self._lost_counts, self._control = lost_counts(loader), TrainerControl()
         self._tally: Tally | StagedTally | None = None
         self._trained, self._has_lost_count = 0, False
         # How many batches the Trainer will take in this epoch, if that is known.
@@ -59,7 +59,7 @@ class Steps(TrainerCallback):
         (given if hasattr(given, "set_epoch") else self.loader).set_epoch(epoch)
         self._trained, self._has_lost_count, self._batches = 0, False, self._batches_left()
         batches: Any = iter(given)
-        is_ours = type(given).__iter__ in (EpochLoader.__iter__, Staged.__iter__)
+        is_ours = type(given).__iter__ in (EpochLoader.__iter__, LoaderStages.__iter__)
         self._tally = batches.tally if is_ours else None
         return _Begun(batches)
 

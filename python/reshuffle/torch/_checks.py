@@ -1,6 +1,7 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
 import os
+import warnings
 import weakref
 import zlib
 from collections.abc import Sequence
@@ -254,6 +255,13 @@ class ReadChecks:
                 "ones. To fix it, read it from the front, with no shuffle=True, in_order=False or sampler "
                 "of your own, since it is already shuffled; or save the state of a StatefulDataLoader "
                 "instead; or save only between epochs, with consumed=len(dataset)"
+            )
+        if order.generation == generation and length - order.last_batch < consumed < length:
+            warnings.warn(
+                f"this state owes the {length - consumed} samples that drop_last leaves out, so a resume "
+                "gives this epoch an empty pass and runs its end again. If that end has been run, such as "
+                "the scheduler's step, save state_dict(consumed=len(dataset))",
+                stacklevel=3,
             )
 
     def __getstate__(self) -> dict[str, Any]:

@@ -36,10 +36,10 @@ class Count(NamedTuple):
 
 
 def state_of_group(
-    division: _state.Division, own: Count, group: "dist.ProcessGroup | None"
+    division: _state.Division, own: Count, group: "dist.ProcessGroup | None", *, alone: bool
 ) -> dict[str, Any]:
     """A state that serves every rank whose count is known."""
-    counts = _exchange(own, group)
+    counts = None if alone else _exchange(own, group)
     if counts or own.is_by_steps:
         if (common := _common_count(counts or [own])) is not None:
             return _state.saved(division, 0, common, own.length)

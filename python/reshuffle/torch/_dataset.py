@@ -271,7 +271,7 @@ class Dataset(WorkerDataset[T]):
         self._was_read_as_a_batch = True
         return items
 
-    def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
+    def state_dict(self, consumed: int | None = None, *, alone: bool = False) -> dict[str, Any]:
         """Where training stands. Call it on all ranks at once, and any rank's state serves for all.
 
         The ranks compare their counts, for which a call may wait some seconds. On one rank alone, a whole
@@ -284,6 +284,7 @@ class Dataset(WorkerDataset[T]):
         Args:
             consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
                 so only the training loop knows. StatefulDataLoader keeps that count itself.
+            alone: Says that no other rank is saving, as on rank 0 only or on a signal. It then never waits.
         """
         if consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
             warnings.warn(
@@ -306,7 +307,7 @@ class Dataset(WorkerDataset[T]):
         is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
         rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
         own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
-        return _counts.state_of_group(division, own, self._group)
+        return _counts.state_of_group(division, own, self._group, alone=alone)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.

@@ -12,13 +12,14 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
 from reshuffle._course import PEEK_BATCHES, Course, Pass
 from reshuffle._marks import Mark, Stage, Staged, Tally, miscounted
-from reshuffle._position import Saved, Span
+from reshuffle._position import Position, Saved, Span
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._failures import Batches, Failure
+from reshuffle.torch._flags import Flags
 from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._length_check import LengthCheck
 from reshuffle.torch._passes import is_repeat
@@ -33,7 +34,7 @@ class _Sampler:
     """Gives a loader a `sampler`, since that is what frameworks tell of each epoch."""
 
     def __get__(self, loader: "EpochLoader | None", _owner: object) -> Any:
-        return self if loader is None else SimpleNamespace(set_epoch=loader._set_epoch)
+        return self if loader is None else SimpleNamespace(set_epoch=loader._follow_sampler)
 
 
 class EpochLoader:
@@ -69,6 +70,9 @@ class EpochLoader:
         # Whether other ranks may stand elsewhere; and if so, where they do, as far as that is known.
         self._is_own = False
         self._gathered: Saved | None = None
+        # Equal counts mean other batches in an epoch that ranks resumed apart, or in which one has raised.
+        self._uneven_epoch: int | None = None
+        self._raised = Flags(f"raised/{self._job}" if self.dataset._ranks.by_worker else None)
         # In a pickled copy, the state of an original that had no commit.
         self._untold: Saved | None = None
         # The iterator for which `len` was only a hint.
@@ -128,6 +132,12 @@ class EpochLoader:
                 f"PositionUnknown. To fix it, {self._to_commit}",
                 stacklevel=2,
             )
+        elif saved.ranks and not (self._is_own or self._gathered):
+            warnings.warn(
+                "only this rank can load this state, since ranks may have passed over different batches; "
+                "call loader.gather() on every rank before saving",
+                stacklevel=2,
+            )
         return saved.as_dict()
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
@@ -135,7 +145,8 @@ class EpochLoader:
 
         Args:
             untrained: For a state that was saved with no commit: how many of the last batches that had been
-                handed out had not reached the weights. Other states ignore it.
+                handed out had not reached the weights. For one that has only another rank's position, 0 says
+                that this rank stood there too. Other states ignore it.
         """
         saved = Saved.parse(state)
         _state.check_job(saved.position.dataset_state, self._job)
@@ -143,6 +154,8 @@ class EpochLoader:
             if untrained is None:
                 raise self._unknown(saved.untold)
             saved = saved.told(operator.index(untrained))
+        elif untrained == 0 and len(saved.by_rank()) == 1:
+            saved = saved.with_ranks({self._rank: saved.position})
         position = saved.position_of(self._rank)
         if position.turn and position.layout != self._reader.layout:
             raise StateMismatch(
@@ -173,6 +186,17 @@ class EpochLoader:
         self._named_epoch = epoch
         self._set_epoch(epoch)
 
+    def _follow_sampler(self, epoch: int) -> None:
+        """A new Lightning Trainer counts from 0, whatever the loader has read or been told."""
+        if self._is_checked and self._course.is_past(epoch):
+            raise EpochRepeated(
+                f"sampler.set_epoch({epoch}) would take this loader back from epoch {self._course.epoch}, as "
+                "when a new Lightning Trainer counts from 0. To go on, fit the same Trainer again or give "
+                f"the new one a ckpt_path. To go back, first call loader.set_epoch({epoch})"
+            )
+        if not (self._course.current.is_named and epoch == self._course.epoch and self._is_checked):
+            self._set_epoch(epoch)
+
     def _set_epoch(self, epoch: int) -> None:
         self.dataset._take_asked_epoch()
         commits = self._course.commits
@@ -190,7 +214,8 @@ class EpochLoader:
                 self._lengths.check_start(self._pass_length(self._open_pass()), is_asking=True)
         elif self._is_checked:
             self._lengths.note_whole()
-            self._check_last_step()  # a prefetcher may have run out before the loop first asks
+            # A prefetcher may have run out before the loop first asks.
+            self._lengths.check_end(*self._end_of(course.current))
         return self._reader.epoch_batches
 
     def next_pass_length(self) -> int:
@@ -211,7 +236,7 @@ class EpochLoader:
         Args:
             stages: Each maps an iterator of `(batch, mark)` pairs to another. See `reshuffle.one_for_one`.
         """
-        return Staged(self, stages)
+        return LoaderStages(self, stages)
 
     def peek(self, batches: int = 1) -> list[Any]:
         """The next pass's first batches. It never counts as a pass."""
@@ -224,6 +249,7 @@ class EpochLoader:
         """A copy resumes from this loader's state, and has none of its iterators."""
         twin, course, saved = object.__new__(EpochLoader), self._course, self._saved_for_ranks()
         vars(twin).update(vars(self), _course=Course(self._job), latest_tally=None, _hinted=None)
+        twin._lengths = copy.copy(self._lengths)
         twin._course.is_led, twin._course.is_told = course.is_led, course.is_told
         if saved.untold:
             twin._untold = saved
@@ -247,9 +273,14 @@ class EpochLoader:
     def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
         """Commits for all ranks, or if `is_own` for this one only."""
         self._is_own = is_own
-        if mark != self._course.commits.latest:
+        before, tally = self._course.commits.latest, self._course.current.furthest
+        if mark != before:
             self._gathered = None
         self._course.commit(mark)
+        if mark != before and self._is_checked:
+            self._lengths.note_commit(
+                before, mark, is_behind=not tally.count or mark < tally.mark(tally.count)
+            )
 
     def _doubt(self) -> None:
         """Says that training has gone on by an unknown amount. States are untold until the next commit."""
@@ -296,7 +327,9 @@ class EpochLoader:
 
     def _read_pass(self, tally: Tally) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        course, current = self._course, self._open_pass()
+        course, last, current = self._course, self._course.current, self._open_pass()
+        if last is not current and not (current.is_named or tally.is_marked):
+            self._lengths.check_end(*self._end_of(last), has_gone_on=True)
         length = self._pass_length(current)
         goes_by_length = self._is_checked and tally is not self._hinted
         if self._is_checked:
@@ -317,17 +350,20 @@ class EpochLoader:
                         if mark.is_last:
                             _read_through.add(self._samples())
                         yield (batch, mark) if tally.is_marked and not has_failed else batch
+                        if has_failed:  # and the loop goes on
+                            self._raised.add(span.epoch)
         finally:
             tally.is_open = False
         course.run_out(current)
         if goes_by_length and current is course.current:
             current.ran_out_after = length
-            self._check_last_step()
+            self._lengths.note_end(*self._end_of(current))
+            self._lengths.check_end(*self._end_of(current))
 
-    def _check_last_step(self) -> None:
-        current, commits = self._course.current, self._course.commits
-        committed = commits.latest.batches if commits.latest and commits.latest.epoch == current.epoch else 0
-        self._lengths.check_end(current.ran_out_after, committed, commits.step_batches)
+    def _end_of(self, ended: Pass) -> tuple[int, int]:
+        """After how many batches a pass has run out, and how many of its epoch are committed."""
+        latest = self._course.commits.latest
+        return ended.ran_out_after, latest.batches if latest and latest.epoch == ended.epoch else 0
 
     def _open_pass(self) -> Pass:
         self._follow_dataset()
@@ -397,15 +433,19 @@ class EpochLoader:
             course.set_epoch(epoch)
         saved = self._untold or course.saved()
         had_group = len(self.dataset._ranks.per_worker) > 1 and not saved.position.is_mid_epoch
-        return replace(saved, had_group=had_group)
+        return self._lengths.noted_in(replace(saved, had_group=had_group))
 
     def _saved_for_ranks(self) -> Saved:
         saved, gathered = self._saved(), self._gathered
-        if saved.untold or not self._is_own or self._is_alone:
+        if saved.untold or self._is_alone or not (self._is_own or self._are_counts_apart(saved.position)):
             return saved
         if gathered is None:
             return saved.with_ranks({self._rank: saved.position})
         return replace(gathered, loop_epoch=max(gathered.loop_epoch, saved.loop_epoch))
+
+    def _are_counts_apart(self, position: Position) -> bool:
+        epoch = position.epoch
+        return position.is_mid_epoch and (epoch == self._uneven_epoch or self._raised.has(epoch))
 
     def _load(self, saved: Saved) -> None:
         own = saved.position_of(self._rank)
@@ -416,7 +456,9 @@ class EpochLoader:
                 "the ranks' positions are a whole epoch apart, so they cannot resume together"
             )
         self._course.load(replace(saved, position=own), start)
+        self._lengths.load(saved)
         self._is_own = saved.ranks is not None
+        self._uneven_epoch = saved.position.epoch if self._is_own else None
         self._gathered, self._untold = saved if self._is_own else None, None
 
     def _unknown(self, untold: Mapping[str, Any]) -> PositionUnknown:
@@ -426,6 +468,19 @@ class EpochLoader:
             f"{self._to_load}, where the last k batches had not reached the weights: 0 just after a plain "
             "loop's step, and more if gradients waited or a wrapper read ahead"
         )
+
+
+class LoaderStages(Staged):
+    """An `EpochLoader` behind stages."""
+
+    def __iter__(self) -> Any:
+        self.loader._course.is_staged = True
+        return super().__iter__()
+
+    def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
+        super().commit(at, ahead=ahead)
+        if self.has_length and not isinstance(at, Mark) and at:  # such a count holds for all ranks
+            self.loader._is_own = False
 
 
 class _CountedBatches(Batches):

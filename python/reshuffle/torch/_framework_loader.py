@@ -5,15 +5,13 @@ See journal/frameworks-commit-at-their-step.md.
 
 import uuid
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
 from typing import Any
 
-import torch.distributed as dist
-from torch.distributed.distributed_c10d import _get_default_store
 from torch.utils.data import DataLoader
 
 from reshuffle._marks import Mark
 from reshuffle.torch._epoch_loader import EpochLoader
+from reshuffle.torch._flags import Flags
 
 
 class FrameworkLoader(EpochLoader):
@@ -70,26 +68,10 @@ class FrameworkLoader(EpochLoader):
             self.gather()
 
 
-class LostCounts:
-    """Tells the rank that saves that another has lost count of its batches. Making one is a collective call.
-
-    The flags are in the process group's store, so that neither a step nor a save waits for other ranks.
-    """
-
-    def __init__(self, loader: EpochLoader) -> None:
-        names = loader.dataset._from_all_ranks(uuid.uuid4().hex)
-        self._prefix = f"reshuffle/{names[0]}/" if names else None
-
-    def add(self, epoch: int | None = None) -> None:
-        """Flags one epoch, or with None the whole run."""
-        if self._prefix:
-            _get_default_store().set(f"{self._prefix}{epoch}", "")
-
-    def has(self, epoch: int | None = None) -> bool:
-        if self._prefix and dist.is_initialized():
-            with suppress(dist.DistError):  # a job that is failing must still be able to save
-                return _get_default_store().check([f"{self._prefix}{epoch}"])
-        return False
+def lost_counts(loader: EpochLoader) -> Flags:
+    """Flags for this loader alone, which say that a rank has lost count of its batches. A collective call."""
+    names = loader.dataset._from_all_ranks(uuid.uuid4().hex)
+    return Flags(names[0] if names else None)
 
 
 def end_of_pass(loader: EpochLoader) -> Mark | None:

@@ -4,7 +4,11 @@ A loop that accumulates, and takes its last step at `i + 1 == len(loader)`, neve
 One that reads just `len(loader)` batches leaves some of a longer pass unread.
 """
 
+from dataclasses import replace
+
 from reshuffle import Error
+from reshuffle._marks import Mark
+from reshuffle._position import Saved
 from reshuffle.torch._loader import is_in_a_progress_bar
 
 
@@ -22,28 +26,75 @@ class LengthDiffers(Error, TypeError):
 
 
 class LengthCheck:
-    """Knows which lengths the program has asked for."""
+    """Knows which lengths the program has asked for, and how its commits fall."""
 
     def __init__(self, whole: int) -> None:
         self._whole = whole
-        self._knows_whole = self._knows_pass = False
+        self._was_asked = self._knows_whole = self._knows_pass = False
+        # The fewest batches between two commits within an epoch, or 0 if that is not known.
+        self._step_batches = 0
+        self._has_measured = self._reads_ahead = False
+        # Whether a whole pass that ends part-way through a step gets a commit there. None until one has.
+        self._steps_at_end: bool | None = None
+        self._has_short_step = False
+
+    def load(self, saved: Saved) -> None:
+        self._step_batches, self._steps_at_end = saved.step_batches, saved.steps_at_end
+        self._has_measured = False
+
+    def noted_in(self, saved: Saved) -> Saved:
+        """Adds what a resumed pass may be too short to show."""
+        if self._step_batches <= 1 or saved.untold:
+            return saved
+        return replace(saved, step_batches=self._step_batches, steps_at_end=self._steps_at_end)
 
     def note_whole(self) -> None:
-        self._knows_whole = self._knows_whole or not is_in_a_progress_bar()
+        self._was_asked, self._knows_whole = True, self._knows_whole or not is_in_a_progress_bar()
 
     def note_pass(self) -> None:
         self._knows_pass = True
 
+    def note_commit(self, before: Mark | None, mark: Mark, *, is_behind: bool) -> None:
+        since = before.batches if before and before.epoch == mark.epoch else 0
+        batches = mark.batches - since
+        self._reads_ahead |= is_behind
+        self._has_short_step = mark.is_last and batches < self._step_batches
+        if since and not mark.is_last:
+            self._step_batches = min(self._step_batches, batches) if self._has_measured else batches
+            self._has_measured = True
+        elif not (mark.is_last or self._step_batches):
+            self._step_batches = batches
+
     def check_start(self, batches: int, *, is_asking: bool = False) -> None:
         """Raises if owed batches make the pass longer than the program thinks."""
-        if batches > self._whole and (self._knows_whole or is_asking) and not self._knows_pass:
+        if batches > self._whole and self._may_go_by_whole(is_asking=is_asking):
             raise LengthDiffers(batches, self._whole, "A loop that stops there would miss the others")
 
-    def check_end(self, batches: int, committed: int, step_batches: int) -> None:
-        """Raises if a short pass has run out part-way through a step, and has no commit for that part."""
-        if not (self._knows_whole and committed < batches < self._whole) or self._knows_pass:
-            return
+    def note_end(self, batches: int, committed: int) -> None:
+        """Learns from a pass that has run out. Behind a prefetcher, its last commits are still to come."""
+        if batches == self._whole and committed and not self._reads_ahead:
+            if self._has_short_step:
+                self._steps_at_end = True
+            elif 0 < batches - committed < self._step_batches and self._steps_at_end is None:
+                self._steps_at_end = False
+
+    def check_end(self, batches: int, committed: int, *, has_gone_on: bool = False) -> None:
+        """Raises if a short pass has run out part-way through a step, and has no commit for that part.
+
+        Args:
+            has_gone_on: Whether the loop has begun the next pass, with no word on those batches.
+        """
+        step, is_short = self._step_batches, committed < batches < self._whole
         # With no commit in two steps' worth of batches, this pass is not one that trains.
-        if step_batches and batches % step_batches and (committed or batches < 2 * step_batches):
-            danger = "The last batches have no commit, as when a step waits for `i + 1 == len(loader)`"
+        if not (is_short and step and (batches - committed) % step and (committed or batches < 2 * step)):
+            return
+        is_missed = self._was_asked and not self._reads_ahead and (self._steps_at_end or has_gone_on)
+        if self._may_go_by_whole() or (is_missed and self._steps_at_end is not False):
+            danger = (
+                "The last batches have no commit, as when a step waits for `i + 1 == len(loader)`. (A loop "
+                "that drops them needs loader.end_epoch(), and one that carries them over set_epoch(epoch))"
+            )
             raise LengthDiffers(batches, self._whole, danger)
+
+    def _may_go_by_whole(self, *, is_asking: bool = False) -> bool:
+        return (self._knows_whole or is_asking) and not self._knows_pass and self._steps_at_end is not False

@@ -93,7 +93,8 @@ def start_of(state: State, rank: str) -> int:
         raise PositionUnknown(
             f"this state has the count of rank {min(counts)} but not of rank {rank}, which may have trained "
             "on another number of samples. Load each rank's own state. To save one state for all, call "
-            "state_dict(consumed=N) on all ranks at once"
+            'state_dict(consumed=N) on all ranks at once. If all had this count, set state["trained"] = '
+            f"{counts[min(counts)]}"
         )
     return counts[rank]
 
