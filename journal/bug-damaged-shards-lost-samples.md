@@ -16,6 +16,7 @@ a clear error beats lost samples. Factors up to 20 pass, and powers of two up to
 whose length fits the default factor. Others may be refused.
 
 **What is left.** A cut passes if it leaves a whole shard of one of those factors: always in the last 10 KiB, and earlier only if the length happens to fit. Nor can zeros inside one entry's contents be told from data.
+Such a file has the very bytes that `tar --delete` leaves, so it lies outside the fault model. It is refused if a list beside it counts more samples.
 
 **Tests.** `zeros_in_place_of_entries_are_damage`, `zeros_from_the_last_block_of_an_entry_are_damage` and `entries_that_could_lead_outside_are_refused` in crates/corpus/tests/corpus/shards.rs; `test_a_shard_with_an_unusual_blocking_factor_is_read`.
 

@@ -70,7 +70,7 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` | [A long key leaves a record no room for more pieces](bug-an-index-past-its-allowance.md), and a repack comes only between epochs. |
 | `a_repack_with_little_room_takes_few_steps_though_some_samples_are_large` | [A repack's steps grow tiny](bug-a-repack-of-thousands-of-syncs.md) if its room is not much more than the largest samples, and each syncs. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
-| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. No fix is possible. |
+| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. It now lies outside the fault model, unless a list counts the shard's samples. |
 | `test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-nodes-gave-up-for-a-manifest.md), which a job's new master must outlast. |
 
 ## Bytes

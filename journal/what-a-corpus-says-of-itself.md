@@ -19,7 +19,7 @@ Two limits held for the fix. A corpus that was read rightly keeps its slices and
 | Leave held-out and doubled shards out unasked | It guesses between `--validation` and `--exclude`, and between two sets of shards. One command line would give other samples than in 0.2.0, silently |
 | **Refuse, and name the flag** | The checks never change which files are samples, so they cannot change anybody's slices |
 
-Samples change in only three places, where one reading is right: a token header is skipped, a folder marker is dropped, and a Parquet file gives its row groups.
+Samples change in only four places, where one reading is right: a token header is skipped, a folder marker is dropped, so is an index beside tar shards, and a Parquet file gives its row groups.
 
 ## Where the flag for a gap lives
 
@@ -51,7 +51,19 @@ The page's own text has the slash, so S3 and Google markers now cost no request,
 - 11 corpora indexed by 0.2.0 go on by their manifests. The 4 that it read rightly give the same job id when indexed anew.
 - A list costs one request, and a token index one, or three if it is over 64 KiB. A start with a current manifest reads none of them.
 
+## What a second look found
+
+| fault | options | chosen |
+|---|---|---|
+| A list above the corpus held nothing out | All of its say would refuse any part of a dataset for the shards that it lacks | Only what it holds out or excludes counts. Three paths on three levels cost 9 `HEAD`s at each start, side by side, and 12 for named shards. They are in the fingerprint, or a cached manifest would hide a later list |
+| Counts were not read | Any difference would refuse a shard that was added to. A card's `num_examples` is often stale, and its writer numbers its shards anyway | Only a tar shard with fewer samples is refused |
+| A card's other configurations were refused, though 0.2.0 read disjoint ones rightly | Names cannot tell `sample-10BT` from `extra`. Accepting all doubles FineWeb's samples | The rows tell, for one more pass over such a corpus. The manifest's own hashes were tried first, and missed repeats: they are of rows as each file compressed them. About 256 rows of each such file are looked for in the rest, and over an eighth is a repeat. That share is a guess, and was not tuned |
+| `0.tar.idx` was refused, and was a sample under `--train-on val` | Refusing costs each user of Energon or DALI a launch, and only one reading is right | It is left out, with a notice |
+| `train.h5` and `shard_3.h5` were one sample | Shapes cannot tell: a scan of 40 slices and a table of 40 images are the same array | Names that say "shard" or "split" are refused |
+
+A list also lost its say if only another configuration was there, or if each shard had an excluded sample. Energon's exclusions were seen only in `.tar` files. And a window could cut across the last of three axes.
+
 ## Not covered
 
-Lists above the corpus's folder, the counts of samples in lists, and Energon's exclusions of single samples, which are refused and not applied.
+Energon's exclusions of single samples are refused and not applied. A container of many records under a name like any sample's is one sample.
 The last shard of a count with no total cannot be missed.

@@ -242,14 +242,15 @@ def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
     assert indexed(folder)[0] == 1
 
 
-def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
-    """It has the very bytes of a shard of the first sample alone."""
+def test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count(folder):
     for name in ["a.jpg", "b.jpg"]:
         (folder / name).write_bytes(b"x" * 512)
     subprocess.run(["tar", "-cf", "0.tar", "--remove-files", "a.jpg", "b.jpg"], cwd=folder, check=True)
     whole = (folder / "0.tar").read_bytes()
-    (folder / "0.tar").write_bytes(whole[:1024].ljust(len(whole), b"\0"))
-    assert_refused(plan_of(folder), folder / "0.tar", "zeros")
+    subprocess.run(["tar", "--delete", "-f", "0.tar", "b.jpg"], cwd=folder, check=True)
+    assert (folder / "0.tar").read_bytes() == whole[:1024].ljust(len(whole), b"\0")
+    (folder / "sizes.json").write_text('{"0.tar": 2}')
+    assert_refused(plan_of(folder), folder / "0.tar", "1 of the 2 samples")
 
 
 def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):

@@ -153,6 +153,78 @@ def test_a_card_that_holds_nothing_out_changes_nothing(folder, header):
     assert indexed(folder) == (2, "")
 
 
+def test_another_configuration_is_trained_on_unless_it_repeats_the_default(folder):
+    card = "---\nconfigs: [{config_name: default, data_files: a*}, {config_name: more, data_files: b*}]\n---"
+    (folder / "README.md").write_text(card)
+    rows = pa.table({"text": [f"the row {number} " * 20 for number in range(4000)]})
+    pq.write_table(rows[:3000], folder / "a.parquet")
+    pq.write_table(rows[3000:], folder / "b.parquet")
+    samples, log = indexed(folder)
+    assert samples == 4000 and '"more"' in log
+    pq.write_table(rows[:3000:7], folder / "b.parquet")
+    assert_refused(["index", folder], "b.parquet", "twice", "--exclude")
+
+
+def test_a_card_holds_files_out_though_its_default_configuration_is_absent(folder):
+    other = "{config_name: more, data_files: [b*, {split: test, path: c*}]}"
+    (folder / "README.md").write_text(f"---\nconfigs: [{{default: true, data_files: a*}}, {other}]\n---")
+    write_files(folder, "b.jsonl c.jsonl")
+    assert_refused(["index", folder], "c.jsonl", "held out")
+
+
+@pytest.mark.parametrize(
+    ("name", "contents"), [("a.tar", SHARDS["shard_000.tar"]), ("x/a.jsonl", {})], ids=["tar", "jsonl"]
+)
+def test_a_sample_that_energon_excludes_from_the_only_shard_is_not_trained_on(folder, name, contents):
+    splits = {"split_parts": {"train": [name]}, "exclude": [f"{name}/0"]}
+    write(folder, {name: contents, ".nv-meta/split.yaml": splits})
+    assert_refused(["index", folder], name, 'sample "0"')
+
+
+ABOVE = {
+    ".nv-meta": {".nv-meta/split.yaml": SPLITS.replace(b"shard_", b"a/b/shard_")},
+    "README.md": {
+        "README.md": b"---\nconfigs: [data_files: [a/b/*0.tar, {split: test, path: a/b/*3.tar}]]\n---"
+    },
+}
+
+
+@pytest.mark.parametrize("name", ABOVE)
+def test_a_list_above_the_corpus_holds_its_shards_out(monkeypatch, folder, name):
+    objects = {f"a/b/{shard}": SHARDS[shard] for shard in ("shard_000.tar", "shard_003.tar")}
+    write(folder, objects)
+    with bucket(monkeypatch, objects):
+        corpora = [folder / "a/b", "s3://bucket/a/b"]
+        assert [indexed(corpus, GAP)[0] for corpus in corpora] == [2, 2]
+        objects |= ABOVE[name]
+        write(folder, ABOVE[name])
+        for corpus in corpora:
+            assert_refused(plan_of(corpus, GAP), "shard_003.tar", "held out", name, "--validation")
+            assert indexed(corpus, GAP, "--validation", "*3.tar")[0] == 1
+            assert indexed(corpus, GAP, "--exclude", name)[0] == 2
+            assert indexed(f"{corpus}/shard_003.tar")[0] == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        (".nv-meta/.info.json", '{"shard_counts": {"0.tar": N}}'),
+        (".nv-meta/.info.yaml", "shard_counts:\n  0.tar: N"),
+        ("sizes.json", '{"0.tar": N}'),
+        ("shardindex.json", '{"shardlist": [{"url": "0.tar", "nsamples": N}]}'),
+        ("_info.json", '{"splits": {"train": {"filenames": ["0.tar"], "shard_lengths": [N]}}}'),
+    ],
+)
+def test_a_shard_with_fewer_samples_than_its_list_counts_is_refused(folder, name, text):
+    write(folder, {"0.tar": tar_of({"a.txt": b"a", "b.txt": b"b"})})
+    for count in "12":
+        write(folder, {name: text.replace("N", count).encode()})
+        assert indexed(folder)[0] == 2
+    write(folder, {name: text.replace("N", "3").encode()})
+    assert_refused(plan_of(folder, GAP), "0.tar", "2 of the 3 samples", name, "--train-on")
+    assert indexed(folder, "--train-on", "0.tar")[0] == 2
+
+
 def test_parquet_files_are_held_to_their_summary(folder):
     table, footers = pa.table({"id": [1, 2, 3], "day": [1, 1, 2]}), []
     pq.write_to_dataset(table, folder, ["day"], basename_template="{i}.parquet", metadata_collector=footers)

@@ -46,6 +46,11 @@ NO_SAMPLES = {
     "chunk-0-0.bin": (struct.pack("<4I", 2, 16, 17, 18) + b"ab", "LitData"),
     "chunk-0-0.zstd.bin": (b"packed", "LitData"),
     "train-00000-of-00001.csv": (b"a,b\n1,2\n", "shards of .csv"),
+    "part_00000_of_00001.hdf5": (b"\x89HDF\r\n\x1a\n", "shards of .hdf5"),
+    "wiki_shard_3.h5": (b"\x89HDF\r\n\x1a\n", "shards of .h5"),
+    "train-00000-of-00001.txt": (b"one\ntwo\n", "shards of .txt"),
+    "train-00000-of-00001.json": (b"[{}, {}]", "shards of .json"),
+    "shard_000.npy": (b"\x93NUMPY", "--format tokens"),
     "shard-0": (TAR, "tar shard"),
     "cat/2.jpg": (LFS, "Git LFS"),
     "cat/3.jpg": (b"/annex/objects/SHA256E-s9--00.jpg\n", "git-annex"),
@@ -73,6 +78,7 @@ def test_ordinary_files_that_look_a_little_like_those_are_samples(folder):
     }
     files |= {"zeros.bin": bytes(2048), "chunk-0-0.bin": b"speech", "wheel.part": b"solid", "a.rec": b"sound"}
     files |= {"scan.h5": b"\x89HDF\r\n\x1a\n", "book.cbt": TAR, "lfs.md": LFS + b"explained " * 100}
+    files |= {"page-00001-of-00003.txt": b"text", "glass_shard_1.jpg": b"", "train_0001.npy": b""}
     write(folder, files)
     assert indexed(folder) == (len(files), "")
 
@@ -94,8 +100,19 @@ def test_a_chunk_is_known_by_the_record_beside_it(folder, chunk, record, word):
 @pytest.mark.parametrize("name", ["0.tar.idx", "0.idx", "0_stats.json", "sizes.json", "_SUCCESS"])
 def test_an_index_of_tar_shards_is_no_sample(folder, name):
     write(folder, {"0.tar": TAR, name: b"{}"})
-    assert_refused(["index", folder], name, "--exclude", "--train-on")
+    samples, log = indexed(folder)
+    assert samples == 1 and f"leaving out {name}" in log
     assert [indexed(folder, flag, name)[0] for flag in ("--exclude", "--train-on")] == [1, 2]
+    write(folder, {"val/0.tar": TAR, f"val/{name}": b"{}"})
+    assert indexed(folder, "--train-on", "val")[0] == 2
+
+
+@pytest.mark.parametrize("name", ["train.h5", "x_train.npy", "TrainData.npz", "train.csv.gz"])
+def test_a_whole_split_in_one_container_is_no_sample(folder, name):
+    write(folder, {name: b"rows", "labels.npy": b"labels"})
+    assert_refused(["index", folder], name, "whole split", "--format files")
+    write(folder, {f"{word}.npy": b"" for word in "abcdefghijklmnopqr"})
+    assert indexed(folder) == (20, "")
 
 
 def test_no_kind_of_folder_marker_is_a_sample(up, monkeypatch):

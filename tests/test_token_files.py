@@ -126,6 +126,12 @@ def test_no_window_cuts_across_the_sequences_of_an_npy(folder, shape):
     assert [indexed(folder, *flags(2, window))[0] for window in (16, 8)] == [4, 8]
 
 
+def test_no_window_cuts_across_the_last_axis_of_three(folder):
+    np.save(folder / "a.npy", tokens(2)[:48].reshape(2, 4, 6))
+    assert_refused(["index", folder, *flags(2, 8)], "a.npy", "6 tokens", "--window")
+    assert [indexed(folder, *flags(2, window))[0] for window in (3, 6, 12, 24)] == [16, 8, 4, 2]
+
+
 @pytest.mark.parametrize("shape", [(64,), (1, 64), (64, 1)])
 def test_an_npy_of_one_sequence_takes_any_window(folder, shape):
     np.save(folder / "a.npy", tokens(2).reshape(shape))

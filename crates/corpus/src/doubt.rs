@@ -30,6 +30,7 @@ pub enum DoubtKind {
     TokenWidth,
     Damaged,
     UnreadFormat,
+    ShortShard,
 }
 
 /// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
@@ -68,6 +69,9 @@ impl Doubt {
             }
             DoubtKind::TokenWidth => CORRECT_TOKEN_BYTES,
             DoubtKind::Damaged => "replace it with a whole copy, or give --exclude its name",
+            DoubtKind::ShortShard => {
+                "replace it with a whole copy, or name it in --train-on GLOB if the count is out of date"
+            }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"
             }

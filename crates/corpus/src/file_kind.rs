@@ -90,6 +90,14 @@ pub fn may_hold_many_samples(path: &[u8]) -> bool {
     FileKind::by_name(path) != FileKind::Whole || matches!(extension(path), b"bin" | b"ds" | b"json" | b"npy")
 }
 
+/// Whether a file is a table, an array or an archive, any of which may be one sample or hold many.
+pub fn is_container(path: &[u8]) -> bool {
+    const ENDINGS: [&str; 12] =
+        ["csv", "h5", "hdf5", "msgpack", "npy", "npz", "pkl", "pt", "pth", "safetensors", "tsv", "zip"];
+    let ending = extension(split_compression(path).0);
+    ENDINGS.iter().any(|known| known.as_bytes() == ending || known.as_bytes() == extension(path))
+}
+
 /// The starts of `path` that mark the file as no data: a name or a folder that starts with a dot.
 ///
 /// Among rows and tokens, files that describe them count too. As for pyarrow and Spark, that includes all whose name
@@ -122,6 +130,7 @@ pub enum Record {
     DatasetDict,
     DatasetCard,
     EnergonSplits,
+    EnergonCounts,
     /// Of wids, timm or open_clip.
     ShardIndex,
     /// Of Speech Commands.
@@ -154,6 +163,7 @@ impl Record {
                 Some((Self::IcebergLog, folder_of(parent)))
             }
             (b".nv-meta", b"split.yaml" | b"split.json") => Some((Self::EnergonSplits, folder_of(parent))),
+            (b".nv-meta", b".info.yaml" | b".info.json") => Some((Self::EnergonCounts, folder_of(parent))),
             (b"_spark_metadata", [b'0'..=b'9', ..]) => Some((Self::SparkLog, folder_of(parent))),
             (_, b"index.json") => Some((Self::Index, folder)),
             (_, b"state.json") => Some((Self::DatasetState, folder)),
@@ -194,7 +204,7 @@ impl Record {
     /// What to give `--exclude` for it not to be heeded. `None` if that is its file's own name.
     pub fn name(self) -> Option<&'static str> {
         match self {
-            Self::EnergonSplits => Some(".nv-meta"),
+            Self::EnergonSplits | Self::EnergonCounts => Some(".nv-meta"),
             Self::SparkLog => Some("_spark_metadata"),
             Self::DeltaLog => Some("_delta_log"),
             Self::HudiLog => Some(".hoodie"),

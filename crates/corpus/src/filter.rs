@@ -95,11 +95,16 @@ impl Filter {
         self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
     }
 
+    /// Whether a glob matches this very file or folder, and not just one that holds it.
+    pub fn matches_itself(&self, path: &[u8]) -> bool {
+        self.patterns.iter().any(|pattern| pattern.matches_itself(path))
+    }
+
     /// Whether a glob matches this very file or folder, and spells out how its name starts. As in a shell, `*` does
     /// not reach what is hidden.
     pub fn names(&self, path: &[u8]) -> bool {
         let mut spelled = self.patterns.iter().filter(|pattern| !pattern.name().starts_with(['*', '?']));
-        spelled.any(|pattern| pattern.globs.matches(OsStr::from_bytes(path)).contains(&0))
+        spelled.any(|pattern| pattern.matches_itself(path))
     }
 
     /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
@@ -112,6 +117,10 @@ impl Filter {
 }
 
 impl Pattern {
+    fn matches_itself(&self, path: &[u8]) -> bool {
+        self.globs.matches(OsStr::from_bytes(path)).contains(&0)
+    }
+
     /// What follows its last slash.
     fn name(&self) -> &str {
         self.pattern.trim_end_matches('/').rsplit('/').next().unwrap_or_default()

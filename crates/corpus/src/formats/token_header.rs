@@ -28,8 +28,8 @@ pub struct TokenHeader {
     pub bytes: u64,
     pub token_type: TokenType,
     pub tokens: u64,
-    /// The length of each sequence, if the file is a table of several.
-    pub row_tokens: Option<u64>,
+    /// If the file is a table, the tokens in each sequence. With more axes, then those in each group of sequences.
+    pub row_tokens: Vec<u64>,
 }
 
 impl TokenHeader {
@@ -58,7 +58,7 @@ impl TokenHeader {
             bytes: LITGPT_HEADER_BYTES,
             token_type,
             tokens: u64::from_le_bytes(tokens),
-            row_tokens: None,
+            row_tokens: Vec::new(),
         })
     }
 
@@ -87,7 +87,7 @@ impl TokenHeader {
             bytes: LLMC_HEADER_BYTES,
             token_type: TokenType::unsigned(width),
             tokens,
-            row_tokens: None,
+            row_tokens: Vec::new(),
         }))
     }
 
@@ -110,11 +110,12 @@ impl TokenHeader {
             return Err(FormatError::refused(problem, "save it as such, or leave it out with --exclude"));
         };
         shape.retain(|&length| length != 1);
+        let tokens_from = |axis: usize| shape[axis..].iter().copied().fold(1, u64::saturating_mul);
         Ok(Self {
             bytes: (NPY_MAGIC.len() + after_magic.len() - rest.len()) as u64,
             token_type,
-            tokens: shape.iter().copied().fold(1, u64::saturating_mul),
-            row_tokens: (shape.len() > 1).then(|| shape[1..].iter().copied().fold(1, u64::saturating_mul)),
+            tokens: tokens_from(0),
+            row_tokens: (1..shape.len()).rev().map(tokens_from).collect(),
         })
     }
 }

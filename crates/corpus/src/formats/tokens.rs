@@ -97,11 +97,16 @@ fn check_header(header: &TokenHeader, file_bytes: u64, window: TokenWindow) -> R
         }
         Ordering::Equal => {}
     }
-    match header.row_tokens {
-        Some(row) if !row.is_multiple_of(window.tokens.get().into()) => Err(FormatError::refused(
+    // A window may take whole sequences, but only from one item of the first axis.
+    let tokens = u64::from(window.tokens.get());
+    let fits = |row: &u64| {
+        row.is_multiple_of(tokens) || (tokens.is_multiple_of(*row) && Some(row) != header.row_tokens.last())
+    };
+    match header.row_tokens.iter().find(|row| !fits(row)) {
+        Some(row) => Err(FormatError::refused(
             format!("holds sequences of {row} tokens, and --window {} would cut across them", window.tokens),
             "give --window their length, or save the array flat if windows may span sequences",
         )),
-        _ => Ok(()),
+        None => Ok(()),
     }
 }

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Format,
-    file_kind::{extension, split_compression},
+    file_kind::{extension, file_name, is_container, split_compression},
     key::SampleName,
 };
 
@@ -27,9 +27,13 @@ const START_BYTES: u64 = 512;
 /// How far a compressed file is searched for the end of its first line.
 const MAX_FIRST_LINE_BYTES: u64 = 16 << 20;
 
-/// A table or a container that is numbered like a shard. Under another name it may well be one sample.
-static NUMBERED_CONTAINER: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?-u)\d{4}-of-\d{4,}\.(csv|tsv|zip|h5|hdf5|npz|pt|pkl|safetensors|msgpack)$").unwrap()
+/// How a container is named if it is a shard. Under another name it may well be one sample.
+static CONTAINER_SHARD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)(\d{4}-of-\d{4,}|part_\d+_of_\d{4,}|(^|[-_.])shard[-_]?\d+)\.").unwrap()
+});
+/// How a file of any kind is named if it is a shard. `page-00001-of-00003.txt` is none.
+static ANY_SHARD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)(^|[-_.])(train|training|shard)[-_.]\d+[-_]of[-_]\d{3,}(\.|$)").unwrap()
 });
 
 pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), FormatError> {
@@ -39,6 +43,10 @@ pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), F
         signatures::refuse_stand_in(&input.file.path, start, input.size())?;
         refuse_collection(&input.file.path, start, input.size())?;
         lines = JsonLines::at(start);
+        // JSONL has an error of its own, which names the flag that reads it.
+        if lines == JsonLines::No {
+            refuse_shard_by_name(&input.file.path)?;
+        }
     }
     read_pieces(&mut reader, input.size(), |piece| {
         lines.scan(piece)?;
@@ -57,10 +65,6 @@ fn refuse_collection(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), F
     if let Some(name) = signatures::records_by_start(path, start, file_bytes) {
         return Err(is_not_read(name));
     }
-    let unpacked = split_compression(path).0;
-    if NUMBERED_CONTAINER.is_match(unpacked) {
-        return Err(is_not_read(&format!("shards of .{}", extension(unpacked).escape_ascii())));
-    }
     // Files such as `.nemo` and `.cbt` are tars too, and are one sample each.
     if is_tar(start) && extension(path).iter().all(u8::is_ascii_digit) {
         return Err(FormatError::refused("looks like a tar shard, but is not named .tar", OR_ELSE));
@@ -76,6 +80,24 @@ fn refuse_collection(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), F
             Err(looks_like("Arrow", Format::Arrow))
         }
         _ => decompressor(start).ok().and_then(Result::ok).map_or(Ok(()), refuse_compressed_collection),
+    }
+}
+
+fn refuse_shard_by_name(path: &[u8]) -> Result<(), FormatError> {
+    let (name, (unpacked, compression)) = (file_name(path), split_compression(path));
+    let is_shard = match extension(unpacked) {
+        _ if is_container(path) => CONTAINER_SHARD.is_match(name) || ANY_SHARD.is_match(name),
+        b"" | b"bin" | b"json" | b"txt" => ANY_SHARD.is_match(name),
+        _ => false,
+    };
+    match (extension(unpacked), compression) {
+        _ if !is_shard => Ok(()),
+        (b"bin" | b"npy", None) => Err(FormatError::refused(
+            "is named like a shard of many samples. If those are tokens, it needs --format tokens",
+            OR_ELSE,
+        )),
+        (b"", _) => Err(is_not_read("numbered shards")),
+        (ending, _) => Err(is_not_read(&format!("shards of .{}", ending.escape_ascii()))),
     }
 }
 

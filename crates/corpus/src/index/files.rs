@@ -11,7 +11,7 @@ use super::{
     ranking,
     schemas::{self, SchemaCheck},
     validation,
-    vetting::Vetting,
+    vetting::{Vetted, Vetting},
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest, Selection,
@@ -38,8 +38,16 @@ pub fn index(
     meter: &ProgressMeter,
 ) -> Result<Manifest, CorpusError> {
     let selection = &options.selection;
-    let Listing { mut files, records, listed, mut unmatched, skips_metadata, fingerprint, mut findings } =
-        Listing::of(source, selection, meter)?;
+    let Listing {
+        mut files,
+        records,
+        outer_lists,
+        listed,
+        mut unmatched,
+        skips_metadata,
+        fingerprint,
+        mut findings,
+    } = Listing::of(source, selection, meter)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let validation = validation::filter(source.location(), selection, &files)?;
     let train_on = Filter::new("--train-on", &selection.train_on)?;
@@ -50,11 +58,14 @@ pub fn index(
         selection,
         files: &files,
         records: &records,
+        outer_lists: &outer_lists,
         exclude: &exclude,
         is_decided: &is_decided,
         meter,
     };
-    findings.doubt = vetting.first_doubt()?;
+    let Vetted { doubt, notice, counts } = vetting.run()?;
+    findings.notices.extend(notice);
+    findings.doubt = doubt;
     // A glob may name a shard that is missing.
     unmatched.retain(|glob| exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
@@ -135,6 +146,9 @@ pub fn index(
     {
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
+    // The flag that allows missing shards must hide no other doubt.
+    findings.doubt = counts.find_short(source, &indexed).or(findings.doubt);
+    options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
     let staged = indexed.iter().filter_map(|it| Some(StagedFile { copy: it.copy?, file: it.file.clone() }));

@@ -10,7 +10,11 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::records::{self, Listed};
+use super::{
+    records::{self, Listed},
+    sidecars,
+    vetting::OuterLists,
+};
 use crate::{
     CorpusError, Format, IndexStage, Selection,
     file_kind::{FileKind, Record, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
@@ -26,6 +30,7 @@ pub struct Listing {
     pub files: Vec<File>,
     /// The files that may describe them. Some may be excluded.
     pub records: Vec<File>,
+    pub outer_lists: OuterLists,
     pub listed: Listed,
     /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
     pub unmatched: BTreeSet<String>,
@@ -77,6 +82,12 @@ impl<'a> Sieve<'a> {
             && !self.is_marked(path, self.skips_metadata)
             && !is_folder_marker(path)
             && !self.is_token_index(path)
+    }
+
+    /// Lists outside the corpus are looked for only if it has such a file.
+    fn may_be_listed_outside(&self, file: &File) -> bool {
+        let kind = FileKind::of(&file.path, self.selection.format);
+        (kind.has_rows() || kind.is_shard()) && self.is_data(file)
     }
 
     /// `.ds.index` is where datatrove notes the ends of documents.
@@ -191,16 +202,23 @@ pub fn is_unchanged(
 ) -> Result<bool, CorpusError> {
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
-    let is_in_question = AtomicBool::new(false);
+    let (is_in_question, looks_outside) = (AtomicBool::new(false), AtomicBool::new(false));
     sieve.list(source, meter, &|file| {
         let fingerprint = sieve.fingerprint(&file);
         if fingerprint != 0 && file.stamp.version.is_empty() {
             is_in_question.store(true, Relaxed);
         }
+        if sieve.may_be_listed_outside(&file) {
+            looks_outside.store(true, Relaxed);
+        }
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
     })?;
-    Ok(!is_in_question.into_inner() && sum.into_inner().unwrap() == indexed.fingerprint)
+    let mut sum = sum.into_inner().unwrap();
+    if looks_outside.into_inner() {
+        sum = sum.wrapping_add(OuterLists::find(source, &indexed.selection)?.fingerprint());
+    }
+    Ok(!is_in_question.into_inner() && sum == indexed.fingerprint)
 }
 
 impl Listing {
@@ -230,6 +248,10 @@ impl Listing {
         let log_above = sieve.refuse_table_above(source)?;
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
+        let looks_outside = files.par_iter().any(|file| sieve.may_be_listed_outside(file));
+        let outer_lists =
+            looks_outside.then(|| OuterLists::find(source, selection)).transpose()?.unwrap_or_default();
+        let fingerprint = fingerprint.wrapping_add(outer_lists.fingerprint());
         let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
@@ -268,15 +290,23 @@ impl Listing {
             );
         } else {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
+            if matches!(selection.format, Format::Auto | Format::Tar) {
+                let sidecars = names(sidecars::extract(&mut files, &sieve.train_on).iter());
+                notices.extend(
+                    sidecars.map(|names| format!("leaving out {names}: it only describes tar shards")),
+                );
+            }
             notices.extend(check_shards(source, &files, selection.format)?);
         }
         // Only now, since a glob may match what a record lists and the corpus lacks.
+        let matches_outside = |glob: &str| Some(glob) == log_above || outer_lists.excluded.contains(&glob);
         let unmatched =
-            sieve.exclude.unmatched().filter(|&glob| Some(glob) != log_above).map(String::from).collect();
+            sieve.exclude.unmatched().filter(|glob| !matches_outside(glob)).map(String::from).collect();
         let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
         Ok(Self {
             files,
             records: found,
+            outer_lists,
             listed,
             unmatched,
             skips_metadata: sieve.skips_metadata,

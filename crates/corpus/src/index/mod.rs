@@ -13,6 +13,7 @@ mod ranking;
 mod records;
 mod recover;
 mod schemas;
+mod sidecars;
 mod synthetic;
 mod validation;
 mod vetting;

@@ -159,6 +159,16 @@ impl Source for Folder {
         }))
     }
 
+    fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)> {
+        let own = Path::new(".").join(&self.root).canonicalize().ok()?;
+        let root = own.ancestors().nth(levels)?;
+        let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
+        Some((
+            Box::new(Self { location: Location::Folder(root.into()), root: root.into(), only: None }),
+            way_down,
+        ))
+    }
+
     fn is_a_whole_folder(&self) -> bool {
         self.only.is_none()
     }

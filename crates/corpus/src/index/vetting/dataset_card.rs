@@ -19,11 +19,9 @@ pub fn read(readme: &[u8]) -> Option<FileList> {
     for config in configs {
         for (split, pattern) in patterns(config) {
             let role = match Role::in_split(split) {
-                // Such a configuration is often a sample of the default one, or an earlier stage of it.
-                Role::Training if has_default && !is_default(config) => Role::LeftOut(format!(
-                    "is of the configuration {}, and not the default, in",
-                    config["config_name"]
-                )),
+                Role::Training if has_default && !is_default(config) => {
+                    Role::OtherConfig(config["config_name"].to_string())
+                }
                 role => role,
             };
             // Of several configurations that are equals, people download only some.
@@ -40,9 +38,9 @@ pub fn read(readme: &[u8]) -> Option<FileList> {
     let globs = globs.build().ok()?;
     let role = move |path: &str| {
         let said = globs.matches(path).into_iter().map(|index| &roles[index]);
-        said.min_by_key(|role| **role != Role::Training).cloned()
+        said.min_by_key(|role| (**role != Role::Training, role.is_for_training())).cloned()
     };
-    Some(FileList { role: Box::new(role), required })
+    Some(FileList { required, ..FileList::of_roles(role) })
 }
 
 /// The globs of one configuration, each with its split.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use percent_encoding::percent_decode_str;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::Deserialize;
+use serde_json::Value;
 
 use crate::{formats::parquet_summary, index::held_out};
 
@@ -15,6 +16,8 @@ const MAX_NAMES: usize = 10_000_000;
 #[derive(Clone, PartialEq)]
 pub enum Role {
     Training,
+    /// It is for training in the configuration with this name, and is not in the default one.
+    OtherConfig(String),
     /// It is of the split with this name.
     HeldOut(String),
     /// The list's own reader would not give all of it. The text says why, and the list's name follows it.
@@ -22,6 +25,10 @@ pub enum Role {
 }
 
 impl Role {
+    pub fn is_for_training(&self) -> bool {
+        matches!(self, Self::Training | Self::OtherConfig(_))
+    }
+
     pub fn in_split(name: &str) -> Self {
         if held_out::is_held_out(name.as_bytes()) { Self::HeldOut(name.into()) } else { Self::Training }
     }
@@ -35,19 +42,25 @@ pub struct FileList {
     pub role: Box<Roles>,
     /// The training files that it names in full.
     pub required: Vec<String>,
+    /// How many samples it says that tar shards have. Other shards count their own.
+    pub counts: Vec<(String, u64)>,
 }
 
 /// A file's name, and its contents.
 pub type Document = (String, Vec<u8>);
 
 impl FileList {
+    pub fn of_roles(role: impl Fn(&str) -> Option<Role> + Send + 'static) -> Self {
+        Self { role: Box::new(role), required: Vec::new(), counts: Vec::new() }
+    }
+
     /// If a name repeats, its last role counts.
     fn of_names(names: impl IntoIterator<Item = (String, Role)>) -> Self {
         let names = names.into_iter().map(|(name, role)| (name.trim_start_matches("./").to_owned(), role));
         let roles: FxHashMap<_, _> = names.collect();
         let training = roles.iter().filter(|(_, role)| **role == Role::Training);
         let required = training.map(|(name, _)| name.clone()).collect();
-        Self { role: Box::new(move |path| roles.get(path).cloned()), required }
+        Self { required, ..Self::of_roles(move |path| roles.get(path).cloned()) }
     }
 
     fn of_training(names: impl IntoIterator<Item = String>) -> Self {
@@ -71,16 +84,28 @@ impl FileList {
             );
         }
         names.sort_by_key(|(_, role)| *role == Role::Training);
+        let shards: FxHashSet<_> = names.iter().map(|(name, _)| name.clone()).collect();
         for name in expand(exclude.unwrap_or_default(), &mut room)? {
-            names.push(match name.split_once(".tar/") {
-                Some((stem, key)) => (
-                    format!("{stem}.tar"),
-                    Role::LeftOut(format!("has the sample {key:?}, which is excluded by")),
-                ),
+            let mut cuts = name.match_indices('/').map(|(slash, _)| (&name[..slash], &name[slash + 1..]));
+            names.push(match cuts.find(|(shard, _)| shards.contains(*shard)) {
+                Some((shard, key)) => {
+                    (shard.into(), Role::LeftOut(format!("has the sample {key:?}, which is excluded by")))
+                }
                 None => (name, Role::LeftOut("is excluded by".into())),
             });
         }
         Some(Self::of_names(names))
+    }
+
+    /// `.nv-meta/.info.json`, or the same as YAML. It gives no shard a role.
+    pub fn of_energon_counts(text: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Info {
+            shard_counts: BTreeMap<String, u64>,
+        }
+        let Info { shard_counts } =
+            serde_json::from_slice(text).ok().or_else(|| serde_saphyr::from_slice(text).ok())?;
+        Some(Self { counts: Vec::from_iter(shard_counts), ..Self::of_roles(|_| None) })
     }
 
     /// The JSON indexes of wids, timm, LitData and open_clip, which are told apart by their shape.
@@ -95,29 +120,51 @@ impl FileList {
             Splits {
                 splits: BTreeMap<String, Split>,
             },
-            Sizes(BTreeMap<String, IgnoredAny>),
+            Sizes(BTreeMap<String, Value>),
         }
         #[derive(Deserialize)]
         struct Shard {
             #[serde(alias = "filename")]
             url: String,
+            #[serde(default)]
+            nsamples: Value,
         }
         #[derive(Deserialize)]
         struct Split {
             filenames: Vec<String>,
+            #[serde(default)]
+            shard_lengths: Value,
         }
         // A full path or URL says where the shard was when it was indexed.
-        let beside = |Shard { url }| match url.rsplit_once('/') {
+        let beside = |url: String| match url.rsplit_once('/') {
             Some((_, name)) if url.starts_with('/') || url.contains("://") => name.into(),
             _ => url,
         };
-        Some(match serde_json::from_slice(json).ok()? {
-            Index::Shards { shardlist } => Self::of_training(shardlist.into_iter().map(beside)),
-            Index::Sizes(sizes) => Self::of_training(sizes.into_keys().filter(|name| name.ends_with(".tar"))),
-            Index::Splits { splits } => Self::of_names(splits.into_iter().flat_map(|(name, split)| {
-                split.filenames.into_iter().map(move |file| (file, Role::in_split(&name)))
-            })),
-        })
+        let (mut names, mut counts) = (Vec::new(), Vec::new());
+        let mut add = |name: String, role, count: &Value| {
+            counts.extend(count.as_u64().map(|count| (name.trim_start_matches("./").into(), count)));
+            names.push((name, role));
+        };
+        match serde_json::from_slice(json).ok()? {
+            Index::Shards { shardlist } => {
+                for Shard { url, nsamples } in shardlist {
+                    add(beside(url), Role::Training, &nsamples);
+                }
+            }
+            Index::Sizes(sizes) => {
+                for (name, count) in sizes.into_iter().filter(|(name, _)| name.ends_with(".tar")) {
+                    add(name, Role::Training, &count);
+                }
+            }
+            Index::Splits { splits } => {
+                for (split, Split { filenames, shard_lengths }) in splits {
+                    for (index, name) in filenames.into_iter().enumerate() {
+                        add(name, Role::in_split(&split), &shard_lengths[index]);
+                    }
+                }
+            }
+        }
+        Some(Self { counts, ..Self::of_names(names) })
     }
 
     /// `validation_list.txt` or `testing_list.txt`, with a path a line. All other files are for training.
@@ -125,7 +172,7 @@ impl FileList {
         let split = Role::HeldOut(name.trim_end_matches("_list.txt").into());
         let paths: FxHashSet<_> = String::from_utf8_lossy(text).lines().map(String::from).collect();
         let role = move |path: &str| Some(if paths.contains(path) { split.clone() } else { Role::Training });
-        Self { role: Box::new(role), required: Vec::new() }
+        Self::of_roles(role)
     }
 
     /// `_metadata`: a Parquet footer with the row groups of all files.
@@ -178,7 +225,7 @@ impl FileList {
                 _ => Role::Training,
             })
         };
-        Some(Self { role: Box::new(role), required: Vec::new() })
+        Some(Self::of_roles(role))
     }
 }
 

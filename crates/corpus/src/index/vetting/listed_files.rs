@@ -5,9 +5,13 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 
 use super::{
-    Vetting, dataset_card,
+    Vetting,
+    counts::Counts,
+    dataset_card,
     file_list::{Document, FileList, Role},
     if_readable,
+    other_configs::OtherConfigs,
+    outer_lists::OuterList,
 };
 use crate::{
     CorpusError,
@@ -20,6 +24,7 @@ use crate::{
 };
 
 /// One list, applied to the shards under its folder.
+#[derive(Default)]
 pub struct Applied<'a> {
     /// The full name of the first of the files that hold the list.
     record: String,
@@ -27,19 +32,18 @@ pub struct Applied<'a> {
     is_damaged: bool,
     shards: Vec<(&'a File, Option<Role>)>,
     required: Vec<String>,
+    counts: Vec<(String, u64)>,
 }
 
 /// Reads the lists that have a say, sorted by path.
 pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
-    if !corpus.source.is_a_whole_folder() {
-        return read_beside_named_shards(corpus).map(Vec::from_iter);
-    }
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for file in corpus.records {
         let Some((record, folder)) = Record::of(&file.path) else { continue };
         let alone = match record {
             Record::SparkLog | Record::CommitMark => None,
             Record::EnergonSplits
+            | Record::EnergonCounts
             | Record::DatasetCard
             | Record::HeldOutList
             | Record::Index
@@ -49,29 +53,33 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
         };
         lists.entry((folder, record, alone)).or_default().push(file);
     }
-    let read = |((folder, record, _), files)| apply(corpus, corpus.source, record, folder, files);
+    let read = |((folder, record, _), files)| apply(corpus, corpus.source, record, folder, b"", files);
     let applied = on_threads(corpus.source.useful_concurrency(), Vec::from_iter(lists), read)?;
     let mut applied = Vec::from_iter(applied.into_iter().flatten());
+    for list in &corpus.outer_lists.heeded {
+        applied.extend(apply_outer(corpus, list)?);
+    }
     applied.sort_by(|a, b| a.record.cmp(&b.record));
     Ok(applied)
 }
 
-/// A range such as `shard_{000..099}.tar` may take in Energon's held-out shards, since their names do not differ.
-fn read_beside_named_shards<'a>(corpus: &'a Vetting) -> Result<Option<Applied<'a>>, CorpusError> {
-    if !matches!(corpus.files, [first, _, ..] if corpus.kind(&first.path).is_shard()) {
-        return Ok(None);
-    }
-    let Some((source, file)) = corpus.source.companion(b".nv-meta/split.yaml")? else { return Ok(None) };
-    let list = apply(corpus, &*source, Record::EnergonSplits, b"", vec![&file])?;
-    // Some web servers answer any path with a page of their own.
-    Ok(list.filter(|list| !list.is_damaged).map(|list| Applied { required: Vec::new(), ..list }))
+/// The user has chosen a part of what such a list covers, so only what it holds out or excludes counts.
+fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Applied<'a>>, CorpusError> {
+    let applied = apply(corpus, &*list.source, list.kind, b"", &list.way_down, vec![&list.file])?;
+    // It is never taken for damaged: some web servers answer any path with a page of their own.
+    Ok(applied.map(|Applied { record, mut shards, .. }| {
+        shards.retain(|(_, role)| role.as_ref().is_some_and(|role| !role.is_for_training()));
+        Applied { record, shards, ..Applied::default() }
+    }))
 }
 
+/// The list speaks for `folder` in the corpus, or for a folder from which `way_down` leads to the corpus.
 fn apply<'a>(
     corpus: &'a Vetting,
     source: &dyn Source,
     kind: Record,
     folder: &'a [u8],
+    way_down: &[u8],
     files: Vec<&File>,
 ) -> Result<Option<Applied<'a>>, CorpusError> {
     let is_covered = |file: &&File| match corpus.kind(&file.path) {
@@ -86,18 +94,20 @@ fn apply<'a>(
     if covered.clone().next().is_none() {
         return Ok(None);
     }
-    let Some(FileList { role, required }) =
+    let Some(FileList { role, required, counts }) =
         fetch(corpus, source, kind, files)?.and_then(|it| parse(kind, &it))
     else {
         // Unrelated files have the other lists' names too.
         let is_damaged = kind == Record::EnergonSplits;
-        return Ok(Some(Applied { record, folder, is_damaged, shards: Vec::new(), required: Vec::new() }));
+        return Ok(Some(Applied { record, folder, is_damaged, ..Applied::default() }));
     };
-    let with_role = |file: &'a File| (file, role(&String::from_utf8_lossy(&file.path[folder.len()..])));
+    let with_role = |file: &'a File| {
+        (file, role(&String::from_utf8_lossy(&[way_down, &file.path[folder.len()..]].concat())))
+    };
     let roles = covered.map(with_role);
     // With none of its training files, it is the list of an earlier layout, or the user has chosen another part.
-    if !roles.clone().any(|(_, role)| role == Some(Role::Training)) {
-        return Ok(None);
+    if !roles.clone().any(|(_, role)| role.is_some_and(|role| !matches!(role, Role::HeldOut(_)))) {
+        return Ok(Some(Applied { record, folder, counts, ..Applied::default() }));
     }
     // No list claims to have all plain files, but one may hold some out.
     let is_judged = |(file, role): &(&File, Option<Role>)| {
@@ -109,6 +119,7 @@ fn apply<'a>(
         is_damaged: false,
         shards: roles.filter(is_judged).collect(),
         required,
+        counts,
     }))
 }
 
@@ -135,6 +146,7 @@ fn parse(kind: Record, documents: &[Document]) -> Option<FileList> {
     let (_, first) = documents.first()?;
     match kind {
         Record::EnergonSplits => FileList::of_energon(first),
+        Record::EnergonCounts => FileList::of_energon_counts(first),
         Record::DatasetCard => dataset_card::read(first),
         Record::HeldOutList => documents.first().map(FileList::of_held_out),
         Record::ParquetSummary => FileList::of_parquet_summary(first),
@@ -158,7 +170,7 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
             ));
         }
         let unwanted = list.shards.iter().filter(|(file, role)| {
-            role.as_ref().map_or(!listed.contains(&file.path), |role| *role != Role::Training)
+            role.as_ref().map_or(!listed.contains(&file.path), |role| !role.is_for_training())
                 && !(corpus.is_decided)(&file.path)
         });
         let (_, role) = unwanted.clone().next()?;
@@ -172,6 +184,25 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
         };
         Some(Doubt::new(kind, corpus.source.name(shards.as_bytes()), problem))
     })
+}
+
+pub fn counts(corpus: &Vetting, lists: &[Applied]) -> Counts {
+    let all = lists.iter().flat_map(|Applied { record, folder, counts, .. }| {
+        counts.iter().map(|(name, count)| ([folder, name.as_bytes()].concat(), (*count, record.clone())))
+    });
+    Counts(all.filter(|(path, _)| corpus.kind(path).is_shard() && !(corpus.is_decided)(path)).collect())
+}
+
+pub fn other_configs(corpus: &Vetting, lists: &[Applied]) -> OtherConfigs {
+    let all = lists.iter().flat_map(|list| list.shards.iter().map(|shard| (shard, &list.record)));
+    let others = all.filter_map(|((file, role), record)| match role {
+        Some(Role::OtherConfig(name)) if !(corpus.is_decided)(&file.path) => Some((
+            file.path.clone(),
+            format!("is of the configuration {name}, and not the default, in {record}"),
+        )),
+        _ => None,
+    });
+    OtherConfigs(others.collect())
 }
 
 pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {

@@ -1,14 +1,20 @@
-//! Holds a corpus to what it says of itself, before its samples are read.
+//! Holds a corpus to what it says of itself.
 //!
 //! Nothing here changes which files are samples. Each check passes, or returns a [`Doubt`] that a flag can settle.
 
 mod copies;
+mod counts;
 mod dataset_card;
 mod file_list;
 mod listed_files;
 mod numbering;
+mod other_configs;
+mod outer_lists;
 mod strays;
 mod token_indexes;
+
+use counts::Counts;
+pub use outer_lists::OuterLists;
 
 use crate::{
     CorpusError, Selection,
@@ -30,28 +36,39 @@ pub struct Vetting<'a> {
     pub files: &'a [File],
     /// The files that may describe them, by their names. Some may be excluded.
     pub records: &'a [File],
+    pub outer_lists: &'a OuterLists,
     pub exclude: &'a Filter,
     /// Whether the user has named a file in `--validation` or `--train-on`.
     pub is_decided: &'a (dyn Fn(&[u8]) -> bool + Sync),
     pub meter: &'a ProgressMeter<'a>,
 }
 
+pub struct Vetted {
+    /// The first that was found.
+    pub doubt: Option<Doubt>,
+    pub notice: Option<String>,
+    /// To be checked once the samples have been read.
+    pub counts: Counts,
+}
+
 impl Vetting<'_> {
     /// Missing shards come last, since the flag that allows them must hide no other doubt.
-    pub fn first_doubt(&self) -> Verdict {
+    pub fn run(&self) -> Result<Vetted, CorpusError> {
         let (lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
-        let numbered = numbering::read(self);
-        let checks: [&dyn Fn() -> Verdict; 8] = [
+        let (numbered, other_configs) = (numbering::read(self), listed_files::other_configs(self, &lists));
+        let checks: [&dyn Fn() -> Verdict; 9] = [
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes)),
             &|| Ok(strays::find(self)),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
+            &|| other_configs.find_repeated(self),
             &|| Ok(listed_files::find_missing(self, &lists)),
             &|| Ok(token_indexes::find_missing(self, &indexes)),
             &|| numbering::find_gap(self, &numbered),
         ];
-        checks.iter().find_map(|check| check().transpose()).transpose()
+        let doubt = checks.iter().find_map(|check| check().transpose()).transpose()?;
+        Ok(Vetted { doubt, notice: other_configs.notice(), counts: listed_files::counts(self, &lists) })
     }
 
     fn kind(&self, path: &[u8]) -> FileKind {

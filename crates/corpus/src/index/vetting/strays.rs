@@ -1,26 +1,22 @@
 //! Finds plain files that would each be one sample, though the files beside them show that they are none.
 
-use rustc_hash::FxHashSet;
-
 use super::Vetting;
 use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Record, file_name, folder_of, is_litdata_chunk, split_compression},
-    index::{listing::names, records::under},
+    file_kind::{FileKind, Record, file_name, is_container, is_litdata_chunk},
+    index::{held_out::is_training, records::under},
     source::File,
 };
 
-/// What Energon, DALI, img2dataset and checksum tools add to a tar shard's name or stem.
-const SIDECAR_ENDINGS: [&str; 5] = [".idx", ".index", "_stats.json", ".md5", ".sha256"];
-/// What open_clip and Spark leave in a folder of shards.
-const FOLDER_NOTES: [&str; 2] = ["__len__", "_SUCCESS"];
+/// Among more files than this, one named `train` may be about trains.
+const MAX_SPLIT_FILES: usize = 16;
 
 pub fn find(corpus: &Vetting) -> Option<Doubt> {
     if corpus.selection.format != Format::Auto {
         return None;
     }
-    find_chunks(corpus).or_else(|| find_sidecars(corpus))
+    find_chunks(corpus).or_else(|| find_whole_split(corpus))
 }
 
 fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
@@ -44,22 +40,22 @@ fn find_chunks(corpus: &Vetting) -> Option<Doubt> {
     })
 }
 
-fn find_sidecars(corpus: &Vetting) -> Option<Doubt> {
-    fn stem(path: &[u8]) -> &[u8] {
-        let unpacked = split_compression(path).0;
-        unpacked.strip_suffix(b".tar").unwrap_or(unpacked)
+/// A few containers, one of which is named as `train.h5` and `x_train.npy` are.
+fn find_whole_split(corpus: &Vetting) -> Option<Doubt> {
+    if corpus.files.len() > MAX_SPLIT_FILES {
+        return None;
     }
-    corpus.shards().next()?;
-    let stems: FxHashSet<_> = corpus.shards().map(|shard| stem(&shard.path)).collect();
-    let folders: FxHashSet<_> = corpus.shards().map(|shard| folder_of(&shard.path)).collect();
-    let describes_shards = |path: &[u8]| {
-        let mut owners = SIDECAR_ENDINGS.iter().filter_map(|ending| path.strip_suffix(ending.as_bytes()));
-        let is_note = matches!(Record::of(path), Some((Record::Index | Record::ShardIndex, _)))
-            || FOLDER_NOTES.iter().any(|it| it.as_bytes() == file_name(path));
-        owners.any(|owner| stems.contains(stem(owner))) || (is_note && folders.contains(folder_of(path)))
-    };
-    let sidecars =
-        names(corpus.files.iter().filter(|it| is_one_sample(corpus, it) && describes_shards(&it.path)))?;
-    let problem = "only describes the tar shards beside it, but would be a sample";
-    Some(Doubt::new(DoubtKind::NotData, corpus.source.name(sidecars.as_bytes()), problem))
+    let split = corpus.files.iter().find(|file| {
+        let stem = file_name(&file.path).split(|&byte| byte == b'.').next().unwrap_or_default();
+        let is_alone =
+            corpus.files.iter().filter(|it| file_name(&it.path).starts_with(&[stem, b"."].concat())).count()
+                == 1;
+        is_container(&file.path)
+            && is_training(stem)
+            && !stem.iter().any(u8::is_ascii_digit)
+            && is_alone
+            && is_one_sample(corpus, file)
+    })?;
+    let problem = "is named like a whole split of many samples, in a format that reshuffle does not read";
+    Some(Doubt::new(DoubtKind::UnreadFormat, corpus.source.name(&split.path), problem))
 }

@@ -363,6 +363,12 @@ impl Source for Objects {
         Ok(None)
     }
 
+    fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)> {
+        let folders = Vec::from_iter(self.root.split_inclusive('/'));
+        let (root, way_down) = folders.split_at(folders.len().checked_sub(levels)?);
+        Some((Box::new(Self { root: root.concat(), only: None, ..self.clone() }), way_down.concat().into()))
+    }
+
     fn is_a_whole_folder(&self) -> bool {
         self.only.is_none()
     }

@@ -1,0 +1,38 @@
+//! Knows the files that only describe the tar shards beside them.
+
+use rustc_hash::FxHashSet;
+
+use crate::{
+    file_kind::{FileKind, Record, file_name, folder_of, split_compression},
+    filter::Filter,
+    source::File,
+};
+
+/// What Energon, DALI, img2dataset and checksum tools add to a tar shard's name or stem.
+const ENDINGS: [&str; 5] = [".idx", ".index", "_stats.json", ".md5", ".sha256"];
+/// What open_clip and Spark leave in a folder of shards.
+const FOLDER_NOTES: [&str; 2] = ["__len__", "_SUCCESS"];
+
+/// Takes them out of `files`, but for those that `train_on` names.
+pub fn extract(files: &mut Vec<File>, train_on: &Filter) -> Vec<File> {
+    let shards = || files.iter().map(|file| &file.path).filter(|path| FileKind::by_name(path).is_shard());
+    let stems: FxHashSet<_> = shards().map(|path| stem(path).to_vec()).collect();
+    if stems.is_empty() {
+        return Vec::new();
+    }
+    let folders: FxHashSet<_> = shards().map(|path| folder_of(path).to_vec()).collect();
+    let describes_shards = |path: &[u8]| {
+        let mut owners = ENDINGS.iter().filter_map(|ending| path.strip_suffix(ending.as_bytes()));
+        let is_note = matches!(Record::of(path), Some((Record::Index | Record::ShardIndex, _)))
+            || FOLDER_NOTES.iter().any(|it| it.as_bytes() == file_name(path));
+        owners.any(|owner| stems.contains(stem(owner))) || (is_note && folders.contains(folder_of(path)))
+    };
+    files
+        .extract_if(.., |file| describes_shards(&file.path) && !train_on.matches_itself(&file.path))
+        .collect()
+}
+
+fn stem(path: &[u8]) -> &[u8] {
+    let unpacked = split_compression(path).0;
+    unpacked.strip_suffix(b".tar").unwrap_or(unpacked)
+}

@@ -1,0 +1,58 @@
+//! Finds the lists of splits that a listing of the corpus does not show: those in the folders above it, and those
+//! beside shards that it names one by one.
+
+use crate::{
+    CorpusError, Selection,
+    file_kind::Record,
+    parallel::on_threads,
+    source::{File, Source},
+};
+
+const PATHS: [&str; 3] = [".nv-meta/split.yaml", ".nv-meta/split.json", "README.md"];
+/// Enough for `data/en/2024`. In a store, each level costs a request for each path.
+const MAX_LEVELS: usize = 3;
+/// A larger file is not read into memory for its name alone.
+const MAX_BYTES: u64 = 64 << 20;
+
+pub struct OuterList {
+    pub kind: Record,
+    /// Reads `file`.
+    pub source: Box<dyn Source>,
+    pub file: File,
+    /// The corpus's folder, seen from the list's. Empty, or ends in a slash.
+    pub way_down: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct OuterLists {
+    pub heeded: Vec<OuterList>,
+    /// Each `--exclude` by which the user does without one.
+    pub excluded: Vec<&'static str>,
+}
+
+impl OuterLists {
+    pub fn find(corpus: &dyn Source, selection: &Selection) -> Result<Self, CorpusError> {
+        let levels = usize::from(corpus.is_a_whole_folder())..=MAX_LEVELS;
+        let folders = Vec::from_iter(levels.map_while(|levels| corpus.folder_above(levels)));
+        let places = folders.iter().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
+        let found = on_threads(corpus.useful_concurrency(), places, |((folder, way_down), path)| {
+            Ok::<_, CorpusError>(folder.companion(path.as_bytes())?.map(|found| (found, way_down, path)))
+        })?;
+        let mut lists = Self::default();
+        for ((source, file), way_down, path) in found.into_iter().flatten() {
+            let (kind, _) = Record::of(&file.path).expect("each of the paths is a record's");
+            let name = kind.name().unwrap_or(path);
+            if selection.exclude.contains(name) {
+                lists.excluded.push(name);
+            } else if file.stamp.bytes <= MAX_BYTES {
+                lists.heeded.push(OuterList { kind, source, file, way_down: way_down.clone() });
+            }
+        }
+        Ok(lists)
+    }
+
+    /// A part of the corpus's fingerprint, so that a manifest in the cache does not vouch for a list that came later.
+    pub fn fingerprint(&self) -> u128 {
+        self.heeded.iter().map(|list| list.file.fingerprint()).fold(0, u128::wrapping_add)
+    }
+}
