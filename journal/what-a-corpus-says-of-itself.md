@@ -55,7 +55,7 @@ The page's own text has the slash, so S3 and Google markers now cost no request,
 
 | fault | options | chosen |
 |---|---|---|
-| A list above the corpus held nothing out | All of its say would refuse any part of a dataset for the shards that it lacks | Only what it holds out or excludes counts. Three paths on three levels cost 9 `HEAD`s at each start, side by side, and 12 for named shards. They are in the fingerprint, or a cached manifest would hide a later list |
+| A list above the corpus held nothing out | All of its say would refuse any part of a dataset for the shards that it lacks | Only what it holds out or excludes counts. Three paths on three levels cost 9 `HEAD`s at each start, side by side, and 12 for named shards. They are in the fingerprint, or a cached manifest would hide a later list. Web servers are not asked: one that failed on unknown paths held a launch for ever |
 | Counts were not read | Any difference would refuse a shard that was added to. A card's `num_examples` is often stale, and its writer numbers its shards anyway | Only a tar shard with fewer samples is refused |
 | A card's other configurations were refused, though 0.2.0 read disjoint ones rightly | Names cannot tell `sample-10BT` from `extra`. Accepting all doubles FineWeb's samples | The rows tell, for one more pass over such a corpus. The manifest's own hashes were tried first, and missed repeats: they are of rows as each file compressed them. About 256 rows of each such file are looked for in the rest, and over an eighth is a repeat. That share is a guess, and was not tuned |
 | `0.tar.idx` was refused, and was a sample under `--train-on val` | Refusing costs each user of Energon or DALI a launch, and only one reading is right | It is left out, with a notice |

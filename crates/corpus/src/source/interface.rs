@@ -57,7 +57,7 @@ pub trait Source: Send + Sync {
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
 
-    /// The folder so many levels above the one to which paths are relative, if there is one. Also the way back down,
+    /// The folder so many levels above the one to which paths are relative, if there is one to look into. Also the way back down,
     /// which is empty or ends in a slash.
     fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)>;
 

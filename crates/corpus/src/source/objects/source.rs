@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
-    file_kind::{Record, is_folder_marker},
+    file_kind::{FileKind, Record, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -364,6 +364,13 @@ impl Source for Objects {
     }
 
     fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)> {
+        // A web server may answer a path that it lacks as in an outage, which would be waited out for ever. It is asked
+        // only beside a range of tar shards, where Energon's held-out ones are named like the rest.
+        let is_beside_tars = levels == 0
+            && matches!(self.only.as_deref(), Some([first, _, ..]) if FileKind::by_name(first.as_bytes()).is_shard());
+        if self.store.is_web() && !is_beside_tars {
+            return None;
+        }
         let folders = Vec::from_iter(self.root.split_inclusive('/'));
         let (root, way_down) = folders.split_at(folders.len().checked_sub(levels)?);
         Some((Box::new(Self { root: root.concat(), only: None, ..self.clone() }), way_down.concat().into()))
