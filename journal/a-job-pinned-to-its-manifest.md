@@ -38,7 +38,7 @@ A cut-off time would have needed the store's clock to agree with ours.
 ## Wrong turns
 
 - `up` first took any manifest in its folder for the job's. A refused start can leave one of the same samples under other flags, whose digest is another. It now checks the record.
-- A manifest at a URL was to go in one request of up to 1 GiB. The client gives a request 20 s to be answered, so over 32 MiB it goes in parts, which cannot be conditional.
+- A manifest at a URL was to go in one request of up to 1 GiB. The client gives a request 20 s to be answered, so over 32 MiB it goes in parts, which object_store cannot make conditional. For S3 we add the condition to the request that joins the parts. Azure signs that header and Google's uploads in parts take none, so every upload also looks for the object just before it ends.
 
 ## Tests that changed
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 
@@ -110,6 +111,33 @@ def test_index_writes_a_url_once_and_up_senders_and_slice_read_it(up, corpus, tm
     assert_whole(parts := cluster.epoch(5), corpus)
     printed = cluster.command("slice", "--epoch", 5, "--worker", "w0", "--manifest", url)
     assert list(map(json.loads, printed.splitlines())) == list(parts["w0"].keys)
+
+
+@pytest.mark.parametrize("moment", ["PUT", "POST"])
+def test_a_manifest_that_goes_in_parts_does_not_replace_one_that_came_meanwhile(folder, monkeypatch, moment):
+    write_files(folder, "first/a.jsonl bucket/notes")
+    indexed(folder / "first", "--manifest", folder / "rival")
+    (folder / "a.bin").write_bytes(bytes(2 * 700_000))
+    stored, replaced = folder / "bucket/manifest", []
+
+    def upload_in_parts(request):
+        if request.command == "POST" and "uploadId" not in request.path:
+            return 200, b"<Result><UploadId>1</UploadId></Result>"
+        if request.command == moment:
+            shutil.copy(folder / "rival", stored)
+        if request.command == "POST":
+            replaced.append(request.headers["If-None-Match"] != "*")
+            return 412, b""
+        return request.command == "PUT" and (200, b"", {"ETag": '"1"'})
+
+    with serving(folder) as server:
+        server.interfere = upload_in_parts
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        index = ["index", folder / "a.bin", "--format", "tokens", "--window", 1, "--token-bytes", 2]
+        argv = ["reshuffle", *map(str, index), "--manifest", "s3://bucket/manifest"]
+        assert "other samples" in subprocess.run(argv, capture_output=True, text=True).stderr
+    assert replaced == [False] * (moment == "POST")
 
 
 def test_a_url_that_cannot_hold_a_manifest_is_refused(corpus, tmp_path, folder):

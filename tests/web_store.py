@@ -80,6 +80,8 @@ class _Handler(BaseHTTPRequestHandler):
     def do_PROPFIND(self):
         self._reply(405, b"")
 
+    do_DELETE = do_PROPFIND
+
     def _send_file(self, path):
         modified, etag = _version(path)
         # As behind a proxy that compresses, plain HTTP gets only a weak ETag, which no If-Match satisfies.

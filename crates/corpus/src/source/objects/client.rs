@@ -92,7 +92,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_amazon_login(builder)?;
             builder
-                .with_http_connector(Throttled(raw_pages.clone()))
+                .with_http_connector(Throttled(CreateOnly::in_s3(raw_pages.clone())))
                 .with_bucket_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, login))
@@ -125,7 +125,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder =
                 HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
             builder
-                .with_http_connector(Throttled(CreateOnly(ReqwestConnector::default())))
+                .with_http_connector(Throttled(CreateOnly::on_a_web_server(ReqwestConnector::default())))
                 .build()
                 .map(|store| Client { objects: Arc::new(store), pages: None, raw_pages, login: None })
         }

@@ -1,4 +1,4 @@
-//! Makes each PUT to a web server conditional on there being no such file, which object_store cannot ask of one.
+//! Makes writes conditional on there being no such object, where object_store cannot ask for that.
 
 use async_trait::async_trait;
 use object_store::{
@@ -10,20 +10,34 @@ use reqwest::{
     header::{HeaderValue, IF_NONE_MATCH},
 };
 
-/// Wraps a connector, or a client that it has made.
+/// Wraps a connector, or a client that it has made. The function picks the requests that make an object.
 #[derive(Debug)]
-pub struct CreateOnly<T>(pub T);
+pub struct CreateOnly<T>(T, fn(&HttpRequest) -> bool);
+
+impl<T> CreateOnly<T> {
+    pub fn on_a_web_server(connector: T) -> Self {
+        Self(connector, |request| request.method() == Method::PUT)
+    }
+
+    /// For the request that ends an upload in parts. S3 lets the header go unsigned.
+    pub fn in_s3(connector: T) -> Self {
+        Self(connector, |request| {
+            request.method() == Method::POST
+                && request.uri().query().is_some_and(|it| it.contains("uploadId="))
+        })
+    }
+}
 
 impl<T: HttpConnector> HttpConnector for CreateOnly<T> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CreateOnly(self.0.connect(options)?)))
+        Ok(HttpClient::new(CreateOnly(self.0.connect(options)?, self.1)))
     }
 }
 
 #[async_trait]
 impl HttpService for CreateOnly<HttpClient> {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method() == Method::PUT {
+        if self.1(&request) {
             request.headers_mut().insert(IF_NONE_MATCH, HeaderValue::from_static("*"));
         }
         self.0.execute(request).await

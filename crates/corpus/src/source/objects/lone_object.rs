@@ -12,7 +12,7 @@ use crate::{
 
 const PART_BYTES: usize = 16 << 20;
 const PARTS_AT_ONCE: usize = 2;
-/// A request must be sent before its reply counts as late. An upload in parts cannot be conditional.
+/// A request must be sent before its reply counts as late.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
 
 pub struct LoneObject<'a> {
@@ -61,7 +61,17 @@ impl<'a> LoneObject<'a> {
                 parts.wait_for_capacity(PARTS_AT_ONCE).await?;
                 parts.put(read(offset, PART_BYTES as u64)?.into());
             }
-            parts.finish().await.map(drop)
+            // Only S3 takes a condition on an upload in parts.
+            parts.wait_for_capacity(0).await?;
+            if store.head(&object).await.is_ok() {
+                _ = parts.abort().await;
+                return Ok(());
+            }
+            match parts.finish().await {
+                // If the parts may not be deleted, that error hides the failed condition.
+                Err(_) if store.head(&object).await.is_ok() => Ok(()),
+                finished => finished.map(drop),
+            }
         };
         match block_on(self.bucket.retrier.ask(upload)) {
             Ok(()) | Err(Failure { status: Some(304 | 409 | 412), .. }) => Ok(()),
