@@ -140,6 +140,7 @@ def test_rows_are_held_to_their_dataset_card(folder, word, newline):
     "header",
     [
         "license: mit",
+        "configs: [{data_files: [a/*, '**.jsonl']}]",
         "configs: [not: {yaml",
         "configs: [{data_files: a/*}, {config_name: b, data_files: b/*}, {data_files: c.jsonl}]",
         "configs: [{data_files: [{split: en, path: a/*}, {split: dev_Latn, path: b/*}]}]",
@@ -160,7 +161,8 @@ def test_another_configuration_is_trained_on_unless_it_repeats_the_default(folde
     pq.write_table(rows[:3000], folder / "a.parquet")
     pq.write_table(rows[3000:], folder / "b.parquet")
     samples, log = indexed(folder)
-    assert samples == 4000 and '"more"' in log
+    assert samples == 4000
+    assert '"more"' in log
     pq.write_table(rows[:3000:7], folder / "b.parquet")
     assert_refused(["index", folder], "b.parquet", "twice", "--exclude")
 
@@ -266,6 +268,7 @@ def test_files_that_spark_has_not_committed_are_refused(folder, log):
         ("a-00000-of-00003-0123456789abcdef a-00002-of-00003-fedcba9876543210", "a-00001-of-00003"),
         ("shard-000000 shard-000001 shard-000003", "shard-000002"),
         ("00 01 03", "02"),
+        (" ".join(f"shard_{number}" for number in range(12) if number != 9), "shard_9"),
     ],
 )
 def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, missing):
@@ -336,6 +339,7 @@ LINE, TAR = b'{"id": 1}\n', tar_of({"a.txt": b"text"})
         {"a-0-of-1-0123456789abcdef.jsonl": LINE, "a-0-of-1-fedcba9876543210.jsonl": LINE},
         {"a.jsonl": LINE, "a.jsonl.gz": gzip.compress(LINE)},
         {"a.jsonl.zst": zstd(LINE), "a.jsonl.gz": gzip.compress(LINE)},
+        {"a.jsonl": LINE, "a.json.gz": gzip.compress(LINE)},
         {"a.tar": TAR, "a.tgz": gzip.compress(TAR)},
         {"a.tar": TAR, "a (1).tar": TAR},
     ],

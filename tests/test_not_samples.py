@@ -51,6 +51,8 @@ NO_SAMPLES = {
     "train-00000-of-00001.txt": (b"one\ntwo\n", "shards of .txt"),
     "train-00000-of-00001.json": (b"[{}, {}]", "shards of .json"),
     "shard_000.npy": (b"\x93NUMPY", "--format tokens"),
+    "news.en-00001-of-00001": (b"one\ntwo\n", "shards"),
+    "c4-00000-of-00001.json": (b"[{}, {}]", "shards of .json"),
     "shard-0": (TAR, "tar shard"),
     "cat/2.jpg": (LFS, "Git LFS"),
     "cat/3.jpg": (b"/annex/objects/SHA256E-s9--00.jpg\n", "git-annex"),
@@ -101,13 +103,14 @@ def test_a_chunk_is_known_by_the_record_beside_it(folder, chunk, record, word):
 def test_an_index_of_tar_shards_is_no_sample(folder, name):
     write(folder, {"0.tar": TAR, name: b"{}"})
     samples, log = indexed(folder)
-    assert samples == 1 and f"leaving out {name}" in log
+    assert samples == 1
+    assert f"leaving out {name}" in log
     assert [indexed(folder, flag, name)[0] for flag in ("--exclude", "--train-on")] == [1, 2]
     write(folder, {"val/0.tar": TAR, f"val/{name}": b"{}"})
     assert indexed(folder, "--train-on", "val")[0] == 2
 
 
-@pytest.mark.parametrize("name", ["train.h5", "x_train.npy", "TrainData.npz", "train.csv.gz"])
+@pytest.mark.parametrize("name", ["train.h5", "x_train.npy", "TrainData.npz", "train.csv.gz", "train.bin"])
 def test_a_whole_split_in_one_container_is_no_sample(folder, name):
     write(folder, {name: b"rows", "labels.npy": b"labels"})
     assert_refused(["index", folder], name, "whole split", "--format files")

@@ -33,7 +33,7 @@ static CONTAINER_SHARD: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// How a file of any kind is named if it is a shard. `page-00001-of-00003.txt` is none.
 static ANY_SHARD: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?-u)(^|[-_.])(train|training|shard)[-_.]\d+[-_]of[-_]\d{3,}(\.|$)").unwrap()
+    Regex::new(r"(?-u)(^|[-_.])((train|training|shard)[-_.]\d+|00000)[-_]of[-_]\d{3,}(\.|$)").unwrap()
 });
 
 pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), FormatError> {
@@ -88,7 +88,8 @@ fn refuse_shard_by_name(path: &[u8]) -> Result<(), FormatError> {
     let is_shard = match extension(unpacked) {
         _ if is_container(path) => CONTAINER_SHARD.is_match(name) || ANY_SHARD.is_match(name),
         b"" | b"bin" | b"json" | b"txt" => ANY_SHARD.is_match(name),
-        _ => false,
+        // As in `news.en-00001-of-00100`, whose dot starts no ending.
+        ending => matches!(ending, [.., b'-', b'o', b'f', b'-', b'0', _, _, _, b'0'..=b'9']),
     };
     match (extension(unpacked), compression) {
         _ if !is_shard => Ok(()),

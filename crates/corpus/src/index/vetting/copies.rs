@@ -39,9 +39,10 @@ pub fn find(corpus: &Vetting) -> Verdict {
 }
 
 fn original_name(path: &[u8]) -> Vec<u8> {
-    let name = COPY_MARK.replace(split_compression(path).0, &b"$2"[..]);
-    // `.tgz` stands for both endings.
-    name.strip_suffix(b".tar").unwrap_or(&name).into()
+    // `.tgz` stands for two endings, `a.json.gz` is unpacked to `a.jsonl`, and wget adds `.1` to a second download.
+    static ENDING: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?-u)\.(tar|jsonl?|ndjson|parquet)(\.(gz|zst))?(\.\d)?$").unwrap());
+    ENDING.replace(&COPY_MARK.replace(split_compression(path).0, &b"$2"[..]), &b""[..]).into()
 }
 
 fn unpacked_start(input: Input) -> Result<Vec<u8>, FormatError> {

@@ -29,6 +29,8 @@ pub fn read(readme: &[u8]) -> Option<FileList> {
             if is_needed && !pattern.contains(['*', '?', '[', ':']) {
                 required.push(pattern.clone());
             }
+            // In older cards, `**.jsonl` reaches into folders.
+            let pattern = pattern.replace("**.", "**/*.");
             for glob in [format!("{pattern}/**"), pattern] {
                 globs.add(GlobBuilder::new(&glob).literal_separator(true).build().ok()?);
                 roles.push(role.clone());

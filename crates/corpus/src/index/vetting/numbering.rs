@@ -58,6 +58,13 @@ impl<'a> Shard<'a> {
         shard.total.is_none_or(|total| shard.number <= total && total > 0).then_some(shard)
     }
 
+    /// Whether its name says that the number counts shards, which it may then do with no padding.
+    fn is_called_a_shard(self) -> bool {
+        static WORD: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"(?-u)(shard|chunk|train)[-_.]?$").unwrap());
+        WORD.is_match(self.prefix)
+    }
+
     /// The path of another shard of its set.
     fn sibling(self, number: u32) -> Vec<u8> {
         let (start, digits) = (folder_of(self.path).len() + self.prefix.len(), self.digits);
@@ -136,6 +143,7 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
 fn sets<'a>(shards: impl Iterator<Item = Shard<'a>>) -> impl Iterator<Item = Vec<Shard<'a>>> {
     let pattern = |shard: &Shard<'a>| match shard.total {
         Some(_) => (shard.prefix, shard.total, 0, extension(shard.suffix)),
+        None if shard.is_called_a_shard() => (shard.prefix, None, 0, shard.suffix),
         None => (shard.prefix, None, shard.digits, shard.suffix),
     };
     grouped(shards, pattern).flat_map(|alike| {
@@ -151,8 +159,9 @@ fn possible_ranges(first: Shard, present: &BTreeSet<u32>) -> Vec<RangeInclusive<
     }
     let last = present.last().copied().unwrap_or_default();
     // Months, years and speakers' ids do not start so, or are sparse.
-    let is_a_counter = matches!((first.number, first.digits), (0, 2..) | (1, 5..))
-        && (last - first.number) as usize <= 2 * present.len();
+    let starts_a_count = matches!((first.number, first.digits), (0, 2..) | (1, 5..))
+        || (first.number == 0 && first.is_called_a_shard());
+    let is_a_counter = starts_a_count && (last - first.number) as usize <= 2 * present.len();
     // Spark and Hive number their tasks, and one with no rows writes no file.
     let may_skip = first.prefix.starts_with(b"part-") || folder_of(first.path).contains(&b'=');
     Vec::from_iter((is_a_counter && !may_skip).then_some(first.number..=last))

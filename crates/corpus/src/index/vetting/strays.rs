@@ -4,8 +4,11 @@ use super::Vetting;
 use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Record, file_name, is_container, is_litdata_chunk},
-    index::{held_out::is_training, records::under},
+    file_kind::{FileKind, Record, extension, file_name, is_container, is_litdata_chunk},
+    index::{
+        held_out::{is_training, names_a_split},
+        records::under,
+    },
     source::File,
 };
 
@@ -45,12 +48,16 @@ fn find_whole_split(corpus: &Vetting) -> Option<Doubt> {
     if corpus.files.len() > MAX_SPLIT_FILES {
         return None;
     }
+    // A `train.txt` beside other kinds of files is one text among many, or lists them.
+    let has_only_splits =
+        corpus.files.iter().all(|it| names_a_split(file_name(&it.path)) || is_container(&it.path));
     let split = corpus.files.iter().find(|file| {
         let stem = file_name(&file.path).split(|&byte| byte == b'.').next().unwrap_or_default();
         let is_alone =
             corpus.files.iter().filter(|it| file_name(&it.path).starts_with(&[stem, b"."].concat())).count()
                 == 1;
-        is_container(&file.path)
+        let is_flat = has_only_splits && matches!(extension(&file.path), b"bin" | b"txt");
+        (is_container(&file.path) || is_flat)
             && is_training(stem)
             && !stem.iter().any(u8::is_ascii_digit)
             && is_alone
