@@ -123,7 +123,7 @@ pub const TOKEN_INDEXES: [(&str, &str); 2] = [(".bin", ".idx"), (".ds", ".ds.met
 
 /// A file in which a format says what the files beside it hold, or which of them count.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Record {
+pub enum Sidecar {
     /// The `index.json` of MDS or LitData.
     Index,
     DatasetState,
@@ -146,7 +146,7 @@ pub enum Record {
     IcebergLog,
 }
 
-impl Record {
+impl Sidecar {
     /// Where a table keeps its log.
     pub const LOG_FOLDERS: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
 

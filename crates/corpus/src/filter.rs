@@ -11,7 +11,7 @@ use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 use crate::{
     CorpusError,
-    file_kind::{Record, file_name},
+    file_kind::{Sidecar, file_name},
     key::printable,
 };
 
@@ -86,13 +86,13 @@ impl Filter {
             self.matches(path);
             return !self.patterns.is_empty() && self.unmatched().next().is_none();
         }
-        let is_named = |record: Record| {
+        let is_named = |record: Sidecar| {
             let name = record.name().map_or(file_name(path), str::as_bytes);
             self.patterns
                 .iter()
                 .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
         };
-        self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
+        self.matches(path) && Sidecar::at_or_under(path).is_none_or(is_named)
     }
 
     /// Whether a glob matches this very file or folder, and not just one that holds it.

@@ -12,12 +12,12 @@ use rayon::prelude::*;
 
 use super::{
     records::{self, Listed},
-    sidecars,
+    tar_indexes,
     vetting::OuterLists,
 };
 use crate::{
     CorpusError, Format, IndexStage, Selection,
-    file_kind::{FileKind, Record, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
+    file_kind::{FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
     manifest::{Files, Findings},
@@ -68,7 +68,7 @@ impl<'a> Sieve<'a> {
 
     /// The listing lets through only such excluded paths as may be records.
     fn is_excluded(&self, path: &[u8]) -> bool {
-        Record::at_or_under(path).is_some() && self.exclude.matches(path)
+        Sidecar::at_or_under(path).is_some() && self.exclude.matches(path)
     }
 
     pub fn excludes(&self, path: &[u8]) -> bool {
@@ -93,7 +93,7 @@ impl<'a> Sieve<'a> {
     /// `.ds.index` is where datatrove notes the ends of documents.
     fn is_token_index(&self, path: &[u8]) -> bool {
         self.selection.format == Format::Tokens
-            && (matches!(Record::of(path), Some((Record::TokenIndex, _))) || path.ends_with(b".ds.index"))
+            && (matches!(Sidecar::of(path), Some((Sidecar::TokenIndex, _))) || path.ends_with(b".ds.index"))
             && !self.train_on.matches(path)
     }
 
@@ -291,9 +291,9 @@ impl Listing {
         } else {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
             if matches!(selection.format, Format::Auto | Format::Tar) {
-                let sidecars = names(sidecars::extract(&mut files, &sieve.train_on).iter());
+                let tar_indexes = names(tar_indexes::extract(&mut files, &sieve.train_on).iter());
                 notices.extend(
-                    sidecars.map(|names| format!("leaving out {names}: it only describes tar shards")),
+                    tar_indexes.map(|names| format!("leaving out {names}: it only describes tar shards")),
                 );
             }
             notices.extend(check_shards(source, &files, selection.format)?);
@@ -317,7 +317,7 @@ impl Listing {
 }
 
 fn is_record(file: &File) -> bool {
-    Record::of(&file.path).is_some()
+    Sidecar::of(&file.path).is_some()
 }
 
 /// Names the first file and counts the others. None if there is no file.

@@ -13,8 +13,8 @@ mod ranking;
 mod records;
 mod recover;
 mod schemas;
-mod sidecars;
 mod synthetic;
+mod tar_indexes;
 mod validation;
 mod vetting;
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
     CorpusError,
-    file_kind::{FileKind, Record, folder_of, marks, split_compression},
+    file_kind::{FileKind, Sidecar, folder_of, marks, split_compression},
     filter::Filter,
     formats::{Input, ListedFile, MdsIndex},
     key::printable,
@@ -39,7 +39,7 @@ struct SavedFile {
 // In all of these, `files` is sorted by path.
 impl Records<'_> {
     pub fn refuse_tables(&self, files: &[File]) -> Result<(), CorpusError> {
-        let mut records = self.found.iter().filter_map(|file| Record::of(&file.path));
+        let mut records = self.found.iter().filter_map(|file| Sidecar::of(&file.path));
         match records.find(|(record, folder)| record.is_log() && !under(files, folder).is_empty()) {
             Some((log, folder)) => Err(is_a_table(log, self.source.name(folder))),
             None => Ok(()),
@@ -50,8 +50,8 @@ impl Records<'_> {
     pub fn keep_saved_arrow(&self, files: &mut Vec<File>) -> Result<Vec<File>, CorpusError> {
         let mut stale = FxHashSet::default();
         let (mut old_splits, mut listed) = (Vec::new(), FxHashSet::default());
-        let states = self.of_kind(Record::DatasetState, files);
-        for (dict, folder) in self.of_kind(Record::DatasetDict, files) {
+        let states = self.of_kind(Sidecar::DatasetState, files);
+        for (dict, folder) in self.of_kind(Sidecar::DatasetDict, files) {
             let Some(splits) = self.read::<Saved>(dict)?.splits else { continue };
             let splits = Vec::from_iter(splits.iter().map(|split| [folder, split.as_bytes(), b"/"].concat()));
             for split in splits.iter().filter(|split| under(files, split).is_empty()) {
@@ -97,7 +97,7 @@ impl Records<'_> {
     /// and only one of the two may count.
     pub fn keep_listed_mds(&self, files: &mut Vec<File>) -> Result<Listed, CorpusError> {
         let (mut listed, mut repeats) = (Listed::default(), FxHashSet::default());
-        let indexes = self.of_kind(Record::Index, files);
+        let indexes = self.of_kind(Sidecar::Index, files);
         let folders: FxHashSet<_> = indexes.iter().map(|&(_, folder)| folder).collect();
         // Streaming reads only the index of the folder that it is given.
         let is_inner = |folder: &[u8]| (0..folder.len()).any(|end| folders.contains(&folder[..end]));
@@ -133,9 +133,9 @@ impl Records<'_> {
     }
 
     /// Each with the folder that it speaks for. One that is excluded with all its data has no say.
-    fn of_kind(&self, kind: Record, files: &[File]) -> Vec<(&File, &[u8])> {
+    fn of_kind(&self, kind: Sidecar, files: &[File]) -> Vec<(&File, &[u8])> {
         let heeded = self.found.iter().filter_map(|file| {
-            let (_, folder) = Record::of(&file.path).filter(|(record, _)| *record == kind)?;
+            let (_, folder) = Sidecar::of(&file.path).filter(|(record, _)| *record == kind)?;
             let is_left_out = self.exclude.matches(&file.path) || marks(folder, true).next().is_some();
             (!is_left_out || !under(files, folder).is_empty()).then_some((file, folder))
         });
@@ -166,7 +166,7 @@ impl Records<'_> {
 }
 
 /// A table keeps the files of deleted and rewritten rows, and only its log says which those are.
-pub fn is_a_table(log: Record, name: String) -> CorpusError {
+pub fn is_a_table(log: Sidecar, name: String) -> CorpusError {
     macro_rules! remedy {
         ($log:literal) => {
             concat!(
@@ -176,8 +176,8 @@ pub fn is_a_table(log: Record, name: String) -> CorpusError {
         };
     }
     let (kind, remedy) = match log {
-        Record::DeltaLog => ("a Delta", remedy!("_delta_log")),
-        Record::HudiLog => ("a Hudi", remedy!(".hoodie")),
+        Sidecar::DeltaLog => ("a Delta", remedy!("_delta_log")),
+        Sidecar::HudiLog => ("a Hudi", remedy!(".hoodie")),
         _ => (
             "an Iceberg",
             remedy!("'*.metadata.json', and --exclude metadata if the corpus holds that folder"),

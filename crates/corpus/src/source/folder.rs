@@ -18,7 +18,7 @@ use super::interface::{Companion, File, Source, Stamp};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
-    file_kind::{Record, may_hold_many_samples},
+    file_kind::{Sidecar, may_hold_many_samples},
     filter::Filter,
 };
 
@@ -118,7 +118,7 @@ impl Folder {
                 .filter(|path| !filter.hides(path))
                 .try_for_each(|path| {
                     // What is excluded is looked into only for a record, and may be unreadable.
-                    let is_excluded = Record::at_or_under(&path).is_some() && filter.matches(&path);
+                    let is_excluded = Sidecar::at_or_under(&path).is_some() && filter.matches(&path);
                     match self.walk(path, &above, filter, found) {
                         Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
                         walked => walked,
@@ -145,16 +145,16 @@ impl Source for Folder {
         self.walk(self.only.clone().unwrap_or_default(), &[], filter, found)
     }
 
-    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError> {
+    fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError> {
         let Some(root) = self.root.canonicalize().ok().filter(|_| self.only.is_none()) else {
             return Ok(None);
         };
         Ok(root.ancestors().skip(1).find_map(|folder| {
-            let logs = Record::LOG_FOLDERS.into_iter().flat_map(|log| {
+            let logs = Sidecar::LOG_FOLDERS.into_iter().flat_map(|log| {
                 let entries = fs::read_dir(folder.join(log)).into_iter().flatten().flatten();
                 entries.map(move |entry| Path::new(log).join(entry.file_name()))
             });
-            let mut records = logs.filter_map(|path| Some(Record::of(path.as_os_str().as_bytes())?.0));
+            let mut records = logs.filter_map(|path| Some(Sidecar::of(path.as_os_str().as_bytes())?.0));
             Some((records.find(|record| record.is_log())?, shown(folder)))
         }))
     }

@@ -4,7 +4,7 @@ use std::{ops::Range, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, file_kind::Record, filter::Filter, seal::seal};
+use crate::{Change, CorpusError, Location, file_kind::Sidecar, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ pub trait Source: Send + Sync {
     fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
 
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
-    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError>;
+    fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError>;
 
     /// The folder so many levels above the one to which paths are relative, if there is one to look into. Also the way back down,
     /// which is empty or ends in a slash.

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Record, file_name},
+    file_kind::{FileKind, Sidecar, file_name},
     formats::Input,
     index::{listing::names, records::under},
     parallel::on_threads,
@@ -39,16 +39,16 @@ pub struct Applied<'a> {
 pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for file in corpus.records {
-        let Some((record, folder)) = Record::of(&file.path) else { continue };
+        let Some((record, folder)) = Sidecar::of(&file.path) else { continue };
         let alone = match record {
-            Record::SparkLog | Record::CommitMark => None,
-            Record::EnergonSplits
-            | Record::EnergonCounts
-            | Record::DatasetCard
-            | Record::HeldOutList
-            | Record::Index
-            | Record::ShardIndex
-            | Record::ParquetSummary => Some(&file.path),
+            Sidecar::SparkLog | Sidecar::CommitMark => None,
+            Sidecar::EnergonSplits
+            | Sidecar::EnergonCounts
+            | Sidecar::DatasetCard
+            | Sidecar::HeldOutList
+            | Sidecar::Index
+            | Sidecar::ShardIndex
+            | Sidecar::ParquetSummary => Some(&file.path),
             _ => continue,
         };
         lists.entry((folder, record, alone)).or_default().push(file);
@@ -77,14 +77,16 @@ fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Appli
 fn apply<'a>(
     corpus: &'a Vetting,
     source: &dyn Source,
-    kind: Record,
+    kind: Sidecar,
     folder: &'a [u8],
     way_down: &[u8],
     files: Vec<&File>,
 ) -> Result<Option<Applied<'a>>, CorpusError> {
     let is_covered = |file: &&File| match corpus.kind(&file.path) {
         // Deeper in a tree of plain files, a README is one more sample.
-        FileKind::Whole => kind == Record::HeldOutList || (kind == Record::DatasetCard && folder.is_empty()),
+        FileKind::Whole => {
+            kind == Sidecar::HeldOutList || (kind == Sidecar::DatasetCard && folder.is_empty())
+        }
         // Its own `index.json` has already decided which shards count.
         FileKind::Mds => false,
         _ => true,
@@ -98,7 +100,7 @@ fn apply<'a>(
         fetch(corpus, source, kind, files)?.and_then(|it| parse(kind, &it))
     else {
         // Unrelated files have the other lists' names too.
-        let is_damaged = kind == Record::EnergonSplits;
+        let is_damaged = kind == Sidecar::EnergonSplits;
         return Ok(Some(Applied { record, folder, is_damaged, ..Applied::default() }));
     };
     let with_role = |file: &'a File| {
@@ -126,11 +128,11 @@ fn apply<'a>(
 fn fetch(
     corpus: &Vetting,
     source: &dyn Source,
-    kind: Record,
+    kind: Sidecar,
     mut files: Vec<&File>,
 ) -> Result<Option<Vec<Document>>, CorpusError> {
     let name = |file: &File| String::from_utf8_lossy(file_name(&file.path)).into_owned();
-    if kind == Record::SparkLog {
+    if kind == Sidecar::SparkLog {
         // A compacted batch repeats all before it.
         files.sort_by_cached_key(|file| name(file).trim_end_matches(".compact").parse::<u64>().ok());
         files.drain(..files.iter().rposition(|file| file.path.ends_with(b".compact")).unwrap_or(0));
@@ -142,16 +144,16 @@ fn fetch(
     files.into_iter().map(read).collect()
 }
 
-fn parse(kind: Record, documents: &[Document]) -> Option<FileList> {
+fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
     let (_, first) = documents.first()?;
     match kind {
-        Record::EnergonSplits => FileList::of_energon(first),
-        Record::EnergonCounts => FileList::of_energon_counts(first),
-        Record::DatasetCard => dataset_card::read(first),
-        Record::HeldOutList => documents.first().map(FileList::of_held_out),
-        Record::ParquetSummary => FileList::of_parquet_summary(first),
-        Record::SparkLog => FileList::of_spark_log(documents),
-        Record::CommitMark => FileList::of_commit_marks(documents),
+        Sidecar::EnergonSplits => FileList::of_energon(first),
+        Sidecar::EnergonCounts => FileList::of_energon_counts(first),
+        Sidecar::DatasetCard => dataset_card::read(first),
+        Sidecar::HeldOutList => documents.first().map(FileList::of_held_out),
+        Sidecar::ParquetSummary => FileList::of_parquet_summary(first),
+        Sidecar::SparkLog => FileList::of_spark_log(documents),
+        Sidecar::CommitMark => FileList::of_commit_marks(documents),
         _ => FileList::of_shard_index(first),
     }
 }

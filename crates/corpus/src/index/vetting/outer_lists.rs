@@ -3,7 +3,7 @@
 
 use crate::{
     CorpusError, Selection,
-    file_kind::Record,
+    file_kind::Sidecar,
     parallel::on_threads,
     source::{File, Source},
 };
@@ -15,7 +15,7 @@ const MAX_LEVELS: usize = 3;
 const MAX_BYTES: u64 = 64 << 20;
 
 pub struct OuterList {
-    pub kind: Record,
+    pub kind: Sidecar,
     /// Reads `file`.
     pub source: Box<dyn Source>,
     pub file: File,
@@ -40,7 +40,7 @@ impl OuterLists {
         })?;
         let mut lists = Self::default();
         for ((source, file), way_down, path) in found.into_iter().flatten() {
-            let (kind, _) = Record::of(&file.path).expect("each of the paths is a record's");
+            let (kind, _) = Sidecar::of(&file.path).expect("each of the paths is a record's");
             let name = kind.name().unwrap_or(path);
             if selection.exclude.contains(name) {
                 lists.excluded.push(name);

@@ -4,7 +4,7 @@ use super::Vetting;
 use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Record, extension, file_name, is_container, is_litdata_chunk},
+    file_kind::{FileKind, Sidecar, extension, file_name, is_container, is_litdata_chunk},
     index::{
         held_out::{is_training, names_a_split},
         records::under,
@@ -29,12 +29,12 @@ fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
 /// A compressed chunk has no signature of its own, so only the record beside it tells.
 fn find_chunks(corpus: &Vetting) -> Option<Doubt> {
     corpus.records.iter().find_map(|file| {
-        let (record, folder) = Record::of(&file.path)?;
+        let (record, folder) = Sidecar::of(&file.path)?;
         let mut below =
             under(corpus.files, folder).iter().filter(|it| *it != file && is_one_sample(corpus, it));
         let (format, chunk) = match record {
-            Record::Index => ("LitData", below.find(|it| is_litdata_chunk(&it.path))?),
-            Record::ZarrArray => ("Zarr", below.next()?),
+            Sidecar::Index => ("LitData", below.find(|it| is_litdata_chunk(&it.path))?),
+            Sidecar::ZarrArray => ("Zarr", below.next()?),
             _ => return None,
         };
         let problem =

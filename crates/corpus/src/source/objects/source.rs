@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
-    file_kind::{FileKind, Record, is_folder_marker},
+    file_kind::{FileKind, Sidecar, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -200,7 +200,7 @@ impl Objects {
     }
 
     /// The log that lies in `folder`, which ends in a slash. None if the credentials do not reach so far.
-    async fn log_in(&self, folder: &str) -> Result<Option<Record>, CorpusError> {
+    async fn log_in(&self, folder: &str) -> Result<Option<Sidecar>, CorpusError> {
         let first_log = async || {
             let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
             loop {
@@ -214,7 +214,7 @@ impl Objects {
                     }
                 };
                 let records =
-                    listing.objects.iter().filter_map(|it| Record::of(it.location.as_ref().as_bytes()));
+                    listing.objects.iter().filter_map(|it| Sidecar::of(it.location.as_ref().as_bytes()));
                 let log = records.map(|(record, _)| record).find(|record| record.is_log());
                 options.page_token = token.filter(|token| !token.is_empty());
                 if log.is_some() || options.page_token.is_none() {
@@ -350,11 +350,11 @@ impl Source for Objects {
         }
     }
 
-    fn table_above(&self) -> Result<Option<(Record, String)>, CorpusError> {
+    fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError> {
         let mut table = &self.root[..];
         while let Some(inner) = table.strip_suffix('/').filter(|_| self.only.is_none()) {
             table = &inner[..inner.rfind('/').map_or(0, |slash| slash + 1)];
-            for folder in Record::LOG_FOLDERS {
+            for folder in Sidecar::LOG_FOLDERS {
                 if let Some(log) = block_on(self.log_in(&format!("{table}{folder}/")))? {
                     return Ok(Some((log, printable(format!("{}{table}", self.url).as_bytes()))));
                 }

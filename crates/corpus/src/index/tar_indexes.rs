@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::{
-    file_kind::{FileKind, Record, file_name, folder_of, split_compression},
+    file_kind::{FileKind, Sidecar, file_name, folder_of, split_compression},
     filter::Filter,
     source::File,
 };
@@ -23,7 +23,7 @@ pub fn extract(files: &mut Vec<File>, train_on: &Filter) -> Vec<File> {
     let folders: FxHashSet<_> = shards().map(|path| folder_of(path).to_vec()).collect();
     let describes_shards = |path: &[u8]| {
         let mut owners = ENDINGS.iter().filter_map(|ending| path.strip_suffix(ending.as_bytes()));
-        let is_note = matches!(Record::of(path), Some((Record::Index | Record::ShardIndex, _)))
+        let is_note = matches!(Sidecar::of(path), Some((Sidecar::Index | Sidecar::ShardIndex, _)))
             || FOLDER_NOTES.iter().any(|it| it.as_bytes() == file_name(path));
         owners.any(|owner| stems.contains(stem(owner))) || (is_note && folders.contains(folder_of(path)))
     };
