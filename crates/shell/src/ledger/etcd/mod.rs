@@ -29,7 +29,7 @@ pub use self::{
     election::{Candidate, Leadership},
     folder_copy::FolderCopy,
     gateway::member_url,
-    lease::Lease,
+    lease::LeaderLease,
     owner::Owner,
     runs::EtcdLedger,
 };
