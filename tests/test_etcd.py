@@ -217,6 +217,32 @@ def test_restarted_workers_need_no_standby_since_etcd_is_the_only_ledger(job, co
     assert history(job) == [0, 1, 2]
 
 
+def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back(job, corpus):
+    job.signal("m2", signal.SIGSTOP)
+    for name in job.workers:
+        job.kill(name)
+    for name in job.workers:
+        job.restart(name)
+    with pytest.raises(Timeout):
+        in_parallel(lambda name: job.connect(name).epoch(2, timeout=5), job.workers)
+    job.signal("m2", signal.SIGCONT)
+    check_epoch(job, corpus, 2)
+
+
+def test_a_lost_worker_is_evicted_after_a_power_cut_only_once_every_master_answers(up, etcd, corpus):
+    job, rest = up(3, "--masters", 2, "--etcd", etcd.url, "--evict-after", "2s"), ["w0", "w1"]
+    check_epoch(job, corpus, 0)
+    for name in ("m1", *job.workers):
+        job.kill(name)
+    for name in rest:
+        job.restart(name)
+    assert "--force" in await_advice(job)
+    with pytest.raises(Timeout):
+        in_parallel(lambda name: job.connect(name).epoch(1, timeout=4), rest)
+    job.restart("m1")
+    check_epoch(job, corpus, 1, rest)
+
+
 def go_on_from_the_copy_of(job, etcd, keeper):
     """With every worker wiped, that takes an operator's word."""
     address = job.nodes[keeper]["address"]

@@ -12,6 +12,7 @@
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `advice` | how it stands, and what an operator can do |
+//! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
 mod advice;
@@ -23,6 +24,7 @@ mod logbook;
 mod motions;
 mod requests;
 mod roster;
+mod standby;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -40,6 +42,7 @@ pub use self::{
     config::{Expected, LinkFor, MasterConfig, difference},
     council::{Ledger, Sealer},
     logbook::{Logbook, Saved},
+    standby::Standby,
 };
 use self::{
     council::{Council, News},

@@ -224,6 +224,26 @@ impl Network {
         })
     }
 
+    /// Runs `work` on another thread, and meanwhile has `machine` deal with callers. It must not exit, nor need polls.
+    pub fn answer_callers_during<T: Send>(
+        &mut self,
+        machine: &mut dyn Machine,
+        work: impl FnOnce() -> T + Send,
+    ) -> io::Result<T> {
+        thread::scope(|scope| {
+            let (working, mut events) = (scope.spawn(work), Events::with_capacity(256));
+            while !working.is_finished() {
+                let has_work = self.has_callers || self.links.has_work(|_| true);
+                self.wait(&mut events, if has_work { Duration::ZERO } else { CHECK_WORK_EVERY })?;
+                let now = self.now();
+                _ = self.turn(machine, now);
+                self.links.flush(now);
+            }
+            self.links.close_all();
+            Ok(working.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    }
+
     /// Waits for events, notes them, and accepts callers.
     fn wait(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(events, Some(timeout)) {

@@ -4,14 +4,19 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_master::Master;
+use reshuffle_master::{Master, Standby};
 use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_plan::JobSpec;
+use reshuffle_wire::{
+    control::MasterId,
+    message::{self, LENGTH_BYTES},
+    record::JobHolder,
+};
 
 use crate::{
     faults::Repair,
     judge::Verdict,
-    network::Host,
+    network::{End, Host, Packet},
     processes::RESTART_AFTER,
     world::{Event, Process, World},
 };
@@ -75,6 +80,18 @@ impl World {
         let host = self.random.pick(&standbys);
         self.leader = Some(host);
         self.take_over(host)
+    }
+
+    /// Hands a packet to a master that is awake and waits for the lease. Returns whether that keeps the link open.
+    pub fn offer_to_a_standby(&mut self, end: End, packet: &Packet) -> bool {
+        let waits = |process: &Process| process.machine.is_none() && self.now >= process.paused_until;
+        let stands_by = self.scenario.shares_a_ledger && self.processes.get(&end.host).is_some_and(waits);
+        let (Host::Master(number), true) = (end.host, stands_by) else { return false };
+        let Packet::Message(body) = packet else { return matches!(packet, Packet::Open) };
+        let standby = Standby { id: MasterId(u32::MAX - number as u32), copy: JobHolder::default };
+        let Some(answer) = standby.answer(body) else { return false };
+        self.transmit(end.other(), Packet::Message(message::encode(&answer).slice(LENGTH_BYTES..)));
+        true
     }
 
     fn take_over(&mut self, host: Host) -> Verdict {

@@ -200,6 +200,9 @@ impl World {
                 return self.after(until - self.now + resend_after, Event::Arrive(end));
             }
         };
+        if self.offer_to_a_standby(end, &packet) {
+            return;
+        }
         let is_open = self.network.link(end).is_some();
         match (self.processes.get_mut(&end.host).filter(|process| process.machine.is_some()), packet) {
             (Some(process), Packet::Open) => {

@@ -147,6 +147,8 @@ impl Council {
             PeerKind::Foreign
         } else if has_warm_quorum {
             PeerKind::Leader
+        } else if self.has_etcd() {
+            PeerKind::Standby
         } else {
             PeerKind::Ledger
         };

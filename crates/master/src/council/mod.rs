@@ -235,9 +235,7 @@ impl Council {
                 }
             }
         }
-        if !self.has_etcd() {
-            self.poll_peers(now, out);
-        }
+        self.poll_peers(now, out);
         self.end_round_if_hopeless(now);
     }
 
@@ -247,12 +245,22 @@ impl Council {
             None => remote.name().is_some_and(|name| self.config.members.contains(name)),
         };
         let mut listed = BTreeSet::new();
-        listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
+        // etcd speaks for all masters, unless it has been put back along with the workers' disks. So the other masters are
+        // asked only while the workers cannot rule that out.
+        let may_be_put_back = self.latest().is_some() && !self.is_launch_pending() && !self.has_warm_quorum();
+        if !self.has_etcd() || may_be_put_back {
+            listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
+        }
         let (job, label) = (self.job_name().cloned(), self.records.latest_label());
         let question = || ToMaster::AskLedger { job: job.clone(), record: label.cloned().map(Box::new) };
         for link in self.peers.poll(now, listed, question, out) {
             self.remove_remote(link);
         }
+    }
+
+    /// The other masters, if their folders are ledgers.
+    fn other_ledgers(&self) -> Option<&Peers> {
+        (!self.has_etcd()).then_some(&self.peers)
     }
 
     /// The latest record has changed.

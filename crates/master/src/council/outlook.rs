@@ -7,14 +7,22 @@ use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
 
-use super::{Council, peers::PeerKind, remote::Remote};
+use super::{
+    Council,
+    peers::{PeerKind, Peers},
+    remote::Remote,
+};
 
 impl Council {
     /// The address of a listed master whose ledger is not to be had, and whether that is because it leads.
     pub fn missing_master(&self) -> Option<(&String, bool)> {
         self.peers.answers().find_map(|(address, answer)| match answer {
             Some((_, PeerKind::Alias | PeerKind::Foreign)) => None,
-            Some((link, PeerKind::Ledger)) if self.remotes.get(&link).is_some_and(|it| it.is_present) => None,
+            Some((link, PeerKind::Ledger | PeerKind::Standby))
+                if self.remotes.get(&link).is_some_and(|it| it.is_present) =>
+            {
+                None
+            }
             _ => Some((address, answer.is_some_and(|(_, kind)| kind == PeerKind::Leader))),
         })
     }
@@ -23,8 +31,9 @@ impl Council {
     fn ledgers_with_record(&self) -> impl Iterator<Item = bool> {
         let run = self.latest().map(|record| record.run).unwrap_or_default();
         let peers = self
-            .peers
-            .answers()
+            .other_ledgers()
+            .into_iter()
+            .flat_map(Peers::answers)
             .filter_map(|(_, answer)| answer)
             .filter(|(_, kind)| *kind != PeerKind::Alias);
         let peers =
@@ -35,7 +44,8 @@ impl Council {
     fn grounds<'a>(&self, is_late: bool, word: Option<&'a Word>) -> Grounds<'a> {
         Grounds {
             has_every_ledger: self.missing_master().is_none(),
-            has_blank_ledger: self.peers.has_foreign() || !self.ledgers_with_record().all(|it| it),
+            has_blank_ledger: self.other_ledgers().is_some_and(Peers::has_foreign)
+                || !self.ledgers_with_record().all(|it| it),
             is_late: is_late && self.has_etcd(),
             word,
         }
@@ -106,7 +116,7 @@ impl Council {
 
     /// Whether every listed master that runs has said what it holds.
     pub fn has_heard_the_other_masters(&self, now: Time) -> bool {
-        self.peers.have_had_their_chance(now)
+        self.other_ledgers().is_none_or(|peers| peers.have_had_their_chance(now))
     }
 
     /// Whether the current record is surely the job's last, so that nodes may work by it.
@@ -128,7 +138,9 @@ impl Council {
     /// Whether a quorum or every ledger has answered since then. Heartbeats would not do, since those that a master
     /// reads after a pause may be old.
     pub fn is_confirmed_since(&self, time: Time) -> bool {
-        self.last_commit.map(|(_, proposed_at)| proposed_at).max(self.peers.all_answered_since())
+        self.last_commit
+            .map(|(_, proposed_at)| proposed_at)
+            .max(self.other_ledgers().map_or(Some(Time::MAX), Peers::all_answered_since))
             >= Some(time)
     }
 

@@ -18,6 +18,8 @@ const ANSWER_HOLDS_FOR: Duration = ms(2500);
 pub enum PeerKind {
     /// Its ledger takes part in our ballots.
     Ledger,
+    /// Under etcd: it does not lead. Its copy of the record may be fetched, and takes no part in ballots.
+    Standby,
     /// It has a warm quorum, and so promises nothing.
     Leader,
     /// It belongs to another job or run.

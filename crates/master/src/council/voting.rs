@@ -15,7 +15,7 @@ use reshuffle_wire::{
 
 use super::{
     Council, HolderId,
-    peers::PeerKind,
+    peers::{PeerKind, Peers},
     remote::{GONE_AFTER, Remote},
 };
 
@@ -169,8 +169,8 @@ impl Council {
     fn propose(&mut self, now: Time, motion: Motion) -> bool {
         let Motion { decisions, word, quorum, needs_every_member } = motion;
         let circumstances = Circumstances {
-            ledgers: 1 + self.peers.ledgers(),
-            has_foreign_ledger: self.peers.has_foreign(),
+            ledgers: 1 + self.other_ledgers().map_or(0, Peers::ledgers),
+            has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
             is_late: quorum == Quorum::Late,
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
         };

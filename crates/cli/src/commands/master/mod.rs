@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::CorpusError;
-use reshuffle_master::{Master, MasterConfig, Saved};
+use reshuffle_master::{Master, MasterConfig, Saved, Standby};
 use reshuffle_node::Exit;
 use reshuffle_plan::Membership;
 use reshuffle_program::{
@@ -142,7 +142,7 @@ pub fn run(args: Args) -> Result<()> {
     let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{name}/");
     let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
-    node.lead_when_elected(network, Candidate::new(etcd, args.name, args.launch, paths, copy))
+    node.lead_when_elected(network, Candidate::new(etcd, args.name, args.launch, paths, copy.clone()), &copy)
 }
 
 /// What lasts from one of a master's times in office to the next.
@@ -241,9 +241,17 @@ impl MasterNode {
         self.check(&saved).map(|()| saved)
     }
 
-    fn lead_when_elected(mut self, mut network: Network, mut candidate: Candidate) -> Result<()> {
+    fn lead_when_elected(
+        mut self,
+        mut network: Network,
+        mut candidate: Candidate,
+        copy: &FolderCopy,
+    ) -> Result<()> {
+        let mut standby =
+            Standby { id: MasterId(host::random() as u32), copy: || copy.saved().unwrap_or_default().holder };
         loop {
-            let won = network.reject_callers_during(|| candidate.win(&mut |saved| self.check(saved)))?;
+            let won = network
+                .answer_callers_during(&mut standby, || candidate.win(&mut |saved| self.check(saved)))?;
             let Leadership { lease, ledger, found, recalled } = won?;
             let exit = self.lead(&mut network, found, recalled, ledger, Some(&lease));
             drop(lease);

@@ -56,7 +56,7 @@ impl FolderCopy {
     }
 
     /// The copy, if it is of that run. The disk may not have it yet.
-    pub(super) fn saved(&self) -> Option<Saved> {
+    pub fn saved(&self) -> Option<Saved> {
         let latest = lock(&self.latest);
         latest.saved.clone().filter(|saved| run_of(saved) == latest.run)
     }
