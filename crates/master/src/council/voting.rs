@@ -168,8 +168,10 @@ impl Council {
 
     fn propose(&mut self, now: Time, motion: Motion) -> bool {
         let Motion { decisions, word, quorum, needs_every_member } = motion;
+        // Under etcd, a master that may be leading elsewhere counts as a ledger that does not answer.
+        let unheard = usize::from(self.missing_master().is_some());
         let circumstances = Circumstances {
-            ledgers: 1 + self.other_ledgers().map_or(0, Peers::ledgers),
+            ledgers: 1 + self.other_ledgers().map_or(unheard, Peers::ledgers),
             has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
             is_late: quorum == Quorum::Late,
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
