@@ -4,6 +4,7 @@ again.
 
 import contextlib
 import json
+import math
 import os
 import random
 import shutil
@@ -107,6 +108,7 @@ class Site:
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
         flags += " --validation val" * settings["validation"] + " --replace" * self.replaces
+        flags += " --job promises" * (self.launches >= (settings["named_from"] or math.inf))
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.

@@ -54,6 +54,8 @@ def settings_for(args, rng):
     }
     if args.launches:
         settings |= {"framework": rng.choice(args.frameworks), "masters": rng.choice([1, 1, 2, 3])}
+        # The first launch that has a `--job`. Any after launch 1 adopts the job.
+        settings["named_from"] = rng.choice([None, 2, 3] + [1, 1] * (not args.upgrade_from))
     return settings
 
 
