@@ -32,9 +32,10 @@ RULES = {
     "no_crash": "D35",
     "disk_budget": "D39 D40",
     "half_the_bytes": "B5 D50",
-    "outlives": "D31 D46 D47 D51",
+    "outlives": "D31 D46 D47 D51 D198",
     "needs_nobody": "B3 D9 D13 D38",
     "advice_works": "D29 D91",
+    "stands_still": "D34 D194 D195",
     "trained_once": "D20 D66 D68",
     "all_epochs": "D68 D99",
     "launch_goes_on": "D74 D76",
@@ -333,6 +334,12 @@ class Checker(Record):
             later = itertools.dropwhile(lambda got: got.get("is_replaced"), gots)
             if len(old := {release(got): got["t"] for got in later if got.get("is_replaced")}) > 1:
                 yield "one_history", max(old.values()), f"{name} went on beside its replacement: {list(old)}"
+
+    def check_standstills(self):
+        """With no master of the job, or no record of it, trainers get only a release that was on its way."""
+        for it in self.of["stood_still"]:
+            if len(new := [name for name, t in self.seen.items() if it["began"] < t <= it["t"]]) > 1:
+                yield "stands_still", it["t"], f"no master could rightly lead, but trainers got {new[:2]}"
 
     def check_timeouts(self):
         for it in self.of["overran"]:

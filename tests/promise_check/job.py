@@ -26,6 +26,7 @@ IP = {host: f"10.9.0.{i + 1}" for i, host in enumerate(HOSTS)}
 ETCD = f"http://{IP['etcd']}:2379"
 RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
 EVICT_AFTER = 6
+NAME = "promises"
 OWN_DISK = ["m0", "m1", "w2", "w3"]  # These can lose their power alone. The others share one disk.
 # Covers a folder with a FUSE file system that never answers. Once this ends, reads there fail instead.
 STUCK_MOUNT = """
@@ -267,8 +268,9 @@ class Job:
         host = self.machines.get(host, host)
         return (self.root if host == "etcd" else self.disks.get(host, self.disks["shared"]).path) / host
 
-    def argv(self, host):
-        s, folder = self.settings, self.folder(host)
+    def argv(self, host, name=NAME, has_corpus=True):
+        """A node of a job with another name has another folder."""
+        s, folder = self.settings, self.folder(host) if name == NAME else self.root / f"{name}-{host}"
         if host == "etcd":
             return etcd_argv(folder)
         corpus, master = ["--corpus", self.root / "corpus", *self.selection], ["--master", self.addresses()]
@@ -283,7 +285,7 @@ class Job:
                 f"{IP[host]}:7400",
                 "--workers",
                 SIZE,
-                *corpus,
+                *corpus * has_corpus,
                 "--evict-after",
                 f"{EVICT_AFTER}s",
                 *["--etcd", ETCD] * s["etcd"],
@@ -303,7 +305,7 @@ class Job:
                 *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
             ],
         }[host[0]]
-        job = [] if host in self.outdated else ["--job", "promises"]
+        job = [] if host in self.outdated else ["--job", name]
         return [self.program(host), *flags, *job, "--name", host, *self.keys]
 
     def init(self):
@@ -315,11 +317,12 @@ class Job:
             time.sleep(0.5)
         self.note("exit", node="init", code=code, text=text)
 
-    def start(self, host):
+    def start(self, host, **how):
         with self.lock, open(self.root / f"{host}.log", "a") as log:
             if host not in self.nodes:
                 print(f"--- started at {time.monotonic():.3f}", file=log, flush=True)
-                argv = ["ip", "netns", "exec", self.machines.get(host, host), *map(str, self.argv(host))]
+                argv = ["ip", "netns", "exec", self.machines.get(host, host)]
+                argv += map(str, self.argv(host, **how))
                 self.nodes[host] = subprocess.Popen(argv, stdout=log, stderr=log)
 
     def kill(self, host):

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from checker import load
-from job import ETCD, IP, WORKERS, Disk, etcd_argv, sh, write_corpus
+from job import ETCD, IP, NAME, WORKERS, Disk, etcd_argv, sh, write_corpus
 from rounds import until
 
 MACHINES = WORKERS[:5]
@@ -108,7 +108,7 @@ class Site:
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
         flags += " --validation val" * settings["validation"] + " --replace" * self.replaces
-        flags += " --job promises" * (self.launches >= (settings["named_from"] or math.inf))
+        flags += f" --job {NAME}" * (self.launches >= (settings["named_from"] or math.inf))
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.

@@ -28,12 +28,15 @@ def tls(role, protocol):
 
 
 def falsified(value, key=None):
-    """Every lie has the same step, so that the record is the one that the hello has named."""
+    """A field always gets the same lie, or none, so that the record is the one that the hello has named."""
     step = random.Random(me["seed"]).choice([1, 1, 2, 1000])
     if isinstance(value, dict):
         return {name: falsified(inner, name) for name, inner in value.items()}
+    rng = random.Random(f"{me['seed']} {key}")
+    if key in ("members", "number", "Set", "term", "serial", "epoch", "version") and rng.random() > 0.7:
+        return value
     if key == "members" and isinstance(value, list):
-        return sorted(random.Random(me["seed"]).sample(me["names"], len(me["names"]) // 2))
+        return sorted(rng.sample(me["names"], rng.randint(1, len(me["names"]))))
     if key in ("promised", "number") and isinstance(value, list):
         return [*value[:2], value[2] + step, *value[3:]]
     if key == "Set":
@@ -52,7 +55,7 @@ async def pump(reader, writer, lies):
                 lie = falsified(truth)
                 body = body[:2] + msgpack.packb(lie)
                 body += struct.pack("<I", zlib.crc32(body))
-                print(f"lied: {lie}", flush=True)
+                print(f"{'lied' if lie != truth else 'told'}: {lie}", flush=True)
             writer.write(struct.pack("<I", len(body)) + body)
             await writer.drain()
 

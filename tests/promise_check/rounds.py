@@ -1,12 +1,14 @@
 """The nemesis. A round does some harm; then `settle` heals all, and waits for the job to go on."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
@@ -631,6 +633,79 @@ def replaced(job):
     job.end_tools()  # Before the cut heals: a new worker that finds its name in use rightly exits.
 
 
+def stalls(job):
+    """The members stall in turn, each from before the last one wakes. So all never run at once."""
+    fault(job, "stalls")
+    is_over = threading.Event()
+
+    def stall():
+        for last, name in itertools.pairwise(itertools.cycle(job.members)):
+            job.pause(name)
+            job.pause(last, False)
+            if is_over.wait(1.5):
+                return
+
+    (thread := threading.Thread(target=stall)).start()
+    expect(job, "outlives", job.settings["bound"] * 2)
+    is_over.set()
+    thread.join()
+
+
+def stands_still(job, seconds):
+    began = time.monotonic()
+    time.sleep(seconds)
+    job.note("stood_still", began=began)
+
+
+def other_job(job):
+    """A new job takes the masters' addresses for a while. It differs only in its name."""
+    for host in job.masters:
+        bounce(job, host, stays_down=True)
+    for host in job.masters:
+        job.start(host, name="other")
+    job.init()
+    for name in job.rng.sample(job.members, job.rng.randint(0, 2)):
+        bounce(job, name, job.rng.choice([None, "wiped"]))
+    stands_still(job, 6)
+    for host in job.masters:
+        job.kill(host)
+
+
+def init_again(job):
+    """`init` reaches any master of the job under way, perhaps one that has just lost its disk."""
+    for host in job.rng.sample(job.masters, job.rng.randint(0, len(job.masters))):
+        bounce(job, host, job.rng.choice([None, "wiped"]))
+    fault(job, "init")
+    job.command("init", job.addresses(job.rng.sample(job.masters, job.rng.randint(1, 2))), timeout=20)
+
+
+def all_wiped(job):
+    """Nothing remembers the job, so it must wait for `init`. Its trainers start over at a new epoch."""
+    job.stop_trainers(WORKERS)
+    for host in job.hosts:
+        bounce(job, host, "wiped", stays_down=True)
+    for host in job.hosts:
+        job.start(host)
+    job.start_trainers(WORKERS, job.top_epoch + 2)
+    stands_still(job, 15)
+
+
+def no_corpus(job):
+    """The masters restart with no `--corpus`, some or all on blank disks."""
+    for host in job.masters:
+        bounce(job, host, job.rng.choice([None, "wiped"]), stays_down=True)
+        job.start(host, has_corpus=False)
+
+
+def corpus_grows(job):
+    """The new files stay for the rest of the job, whose `--manifest` keeps them out."""
+    fault(job, "new files")
+    for _ in range(3):
+        (job.root / f"corpus/train/{job.rng.randrange(99)}-new").write_bytes(job.rng.randbytes(999))
+    for host in job.masters + job.carriers:
+        bounce(job, host, job.rng.choice([None, "wiped"]))
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -676,6 +751,12 @@ ROUNDS = {
     old_machine: 1,
     far_jump: 1,
     replaced: 1,
+    stalls: 1,
+    other_job: 1,
+    init_again: 1,
+    all_wiped: 0.5,
+    no_corpus: 1,
+    corpus_grows: 1,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 

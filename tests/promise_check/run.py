@@ -67,7 +67,7 @@ def run_job(root, settings, choices, deadline):
         for play in ([rounds.upgrade] * bool(job.outdated) + plays) * goes_on:
             job.note("round", name=play.__name__)
             play(job)
-            goes_on = rounds.settle(job) and play not in rounds.MAY_SPLIT
+            goes_on = play is not rounds.all_wiped and rounds.settle(job) and play not in rounds.MAY_SPLIT
             if not goes_on or time.monotonic() > deadline:
                 break
         if goes_on:

@@ -176,6 +176,8 @@ def main():
         ("half_the_bytes", sound() + calm_again(2100)),
         ("advice_works", [*sound(), event("expect", 40, rule="advice_works", bound=45)]),
         ("progress", [*sound(), event("refused", 40)]),
+        ("stands_still", [*sound(), event("stood_still", 40, began=15)]),
+        (None, [*sound(), event("stood_still", 40, began=25)]),
         (None, launched()),
         ("trained_once", [*launched(), step(8, "dropped", "d", [0, 6], epoch=2)]),
         ("trained_once", [*launched(), step(8, "dropped", "d", [5, 6])]),

@@ -5,6 +5,7 @@ The model has a weight for each sample, which counts how often a gradient of tha
 """
 
 import datetime
+import faulthandler
 import hashlib
 import importlib
 import json
@@ -94,6 +95,7 @@ class Counter(torch.optim.Optimizer):
         self.model, self.dataset, self.epoch = model, dataset, None
 
     def step(self, closure=None):
+        faulthandler.dump_traceback_later(60)  # The log then shows where a rank hangs.
         loss = closure and closure()
         before, gradient = self.model.name(), self.model.weights.grad
         dist.all_reduce(samples := torch.tensor(self.model.since_step))
