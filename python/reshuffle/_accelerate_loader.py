@@ -16,8 +16,10 @@ from reshuffle import Error, StateMismatch
 from reshuffle._course import PEEK_BATCHES, Pass
 from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.torch._framework_loader import FrameworkLoader, LostCounts, end_of_pass, has_gradients
+from reshuffle.torch._epoch_loader import LoaderStages
+from reshuffle.torch._framework_loader import FrameworkLoader, end_of_pass, has_gradients, lost_counts
 from reshuffle.torch._frameworks import is_loader_state
+from reshuffle.torch._weights import checksums
 
 
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
@@ -104,8 +106,9 @@ class Slots:
 
     def _on_backward(self, accelerator: Accelerator) -> None:
         self.watch_optimizers()
+        has_new_batch = any(it._unworked() or it._strays for it in self.loaders.values())
         for loader in self.loaders.values():
-            loader.on_backward()
+            loader.on_backward(has_new_batch=has_new_batch)
         if accelerator.distributed_type == DistributedType.DEEPSPEED:  # which steps within `backward`
             for optimizer in accelerator._optimizers:
                 self._on_step(optimizer)
@@ -141,7 +144,7 @@ class Slots:
         return named
 
 
-class _PreparedStages(Staged):
+class _PreparedStages(LoaderStages):
     def __iter__(self) -> Any:
         batches = super().__iter__()
         self.loader.stages = self
@@ -166,7 +169,7 @@ class PreparedLoader(FrameworkLoader):
         self._slots, self._accelerator = slots, slots.accelerator
         self.stages: Staged | None = None
         """Those through which it was last read."""
-        self._lost_counts, self._has_lost_count = LostCounts(self), False
+        self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
         self._forget_batches()
 
@@ -181,6 +184,8 @@ class PreparedLoader(FrameworkLoader):
         self._run_out: Tally | StagedTally | None = None
         self._stepped: set[int] = set()
         self._has_gradients = self._is_step_due = False
+        # Checksums of the weights from before the first batch, until an optimizer has stepped.
+        self._first_weights: dict[int, int] = {}
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         super().load_state_dict(state, untrained=untrained)
@@ -196,6 +201,8 @@ class PreparedLoader(FrameworkLoader):
             return tally.count > 0 and tally.mark(tally.count).is_last
 
         self._slots.watch_optimizers()
+        if not (self._has_stepped or self._program_commits):
+            self._first_weights = self._weights() | self._first_weights
         try:
             with closing(announced(self._accelerator, batches, is_last)) as source:
                 for batch in source:
@@ -212,25 +219,30 @@ class PreparedLoader(FrameworkLoader):
         if is_clean and isinstance(tally, Tally) and tally.attempts > tally.count and self._course.is_told:
             self._commit(end_of_pass(self) or tally.mark(tally.count))
 
-    def on_backward(self) -> None:
+    def on_backward(self, *, has_new_batch: bool) -> None:
         if moved := self._unworked():
             # Of several iterators over one pass, the others are peeks that are still open.
             tally = self._tally if self._tally in moved else list(moved)[-1]
             assert tally, "it is one of those that have moved"
-            is_lost = moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1
-            if is_lost and not self._has_lost_count:
-                self._has_lost_count = True
-                self._lost_counts.add()
+            if moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1:
+                self._lose_count()
             if self._is_step_due and not (self._has_stepped or self._program_commits):
                 self._doubt()
             self._tally, self._count, self._mark = tally, tally.count, tally.mark(tally.count)
         elif self._strays:
             self._mark = None
+        elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
+            self._lose_count()  # a batch has several steps, so the first does not cover it
         if moved or self._strays:
             self._stepped, self._has_gradients = set(), True
             self._is_step_due = self._accelerator.sync_gradients
         self._moved, self._strays = [], 0
         self._may_gather, self._program_has_committed_step = True, False
+
+    def _lose_count(self) -> None:
+        if not self._has_lost_count:
+            self._has_lost_count = True
+            self._lost_counts.add()
 
     def on_step(self, optimizer: Any) -> None:
         self._stepped.add(id(optimizer))
@@ -258,9 +270,16 @@ class PreparedLoader(FrameworkLoader):
         if not optimizers or self._strays > PEEK_BATCHES:
             return True
         # No step has yet shown that the prepared optimizers are what changes the weights.
+        if any(self._first_weights.get(weight, now) != now for weight, now in self._weights().items()):
+            return True
         if self._is_step_due:
             return bool(unworked) or not has_gradients(optimizers)
         return not self._has_gradients and has_gradients(optimizers)
+
+    def _weights(self) -> dict[int, int]:
+        groups = [group["params"] for it in self._accelerator._optimizers for group in it.param_groups]
+        groups += [model.parameters() for model in self._accelerator._models]
+        return checksums({weight for group in groups for weight in group})
 
     def _saved(self) -> Saved:
         untold = not self._program_commits and self._may_have_missed_steps() and self._course.untold()
@@ -289,6 +308,8 @@ class PreparedLoader(FrameworkLoader):
 
     def _open_pass(self) -> Pass:
         self._check_has_slot()
+        if self._has_gradients and not self._unworked() and has_gradients(self._accelerator._optimizers):
+            self._course.current.may_be_a_look = False  # its batches wait for a step
         return super()._open_pass()
 
     def _check_has_slot(self) -> None:

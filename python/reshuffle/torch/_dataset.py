@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import Error, Progress, Slice, Worker
+from reshuffle import EpochRepeated, Error, Progress, Slice, Worker
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
@@ -120,7 +120,8 @@ class Dataset(WorkerDataset[T]):
         # Whether this epoch was resumed from a count that other ranks may not share.
         self._may_differ = False
         self._epoch_with_members: int | None = None
-        self._accelerate_count: int | None = None
+        # The epoch that the program last asked for, until a stock Accelerate loader begins a pass.
+        self._told_epoch: int | None = None
         self._group = group
         if elastic:
             waits_for_members[id(self)] = self
@@ -138,10 +139,11 @@ class Dataset(WorkerDataset[T]):
                 dataset is elastic.
         """
         if is_accelerates_own_count():
-            self._follow_accelerate(epoch)
+            self._check_accelerates_count(epoch)
         else:
-            self._set_epoch(epoch, members)
-            self._asked_epoch = None if self._is_beginning else epoch
+            self._told_epoch = epoch
+        self._set_epoch(epoch, members)
+        self._asked_epoch = None if self._is_beginning else epoch
 
     def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
         self._part_from_other_ranks()
@@ -269,7 +271,7 @@ class Dataset(WorkerDataset[T]):
         self._was_read_as_a_batch = True
         return items
 
-    def state_dict(self, consumed: int | None = None) -> dict[str, Any]:
+    def state_dict(self, consumed: int | None = None, *, alone: bool = False) -> dict[str, Any]:
         """Where training stands. Call it on all ranks at once, and any rank's state serves for all.
 
         The ranks compare their counts, for which a call may wait some seconds. On one rank alone, a whole
@@ -282,6 +284,7 @@ class Dataset(WorkerDataset[T]):
         Args:
             consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
                 so only the training loop knows. StatefulDataLoader keeps that count itself.
+            alone: Says that no other rank is saving, as on rank 0 only or on a signal. It then never waits.
         """
         if consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
             warnings.warn(
@@ -304,7 +307,7 @@ class Dataset(WorkerDataset[T]):
         is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
         rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
         own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
-        return _counts.state_of_group(division, own, self._group)
+        return _counts.state_of_group(division, own, self._group, alone=alone)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -315,7 +318,7 @@ class Dataset(WorkerDataset[T]):
         state = self._loaded_state = _state.loaded(state)
         self._last_read = None
         if not self._cursor.get().has_epoch:
-            self._asked_epoch = state.get("resume_at", state.get("epoch"))
+            self._asked_epoch = self._told_epoch = state.get("resume_at", state.get("epoch"))
             return
         if not state or (part := self.part).epoch != state["epoch"]:
             return
@@ -380,14 +383,18 @@ class Dataset(WorkerDataset[T]):
         dist.all_gather_object(everyone, own, self._group)
         return everyone
 
-    def _follow_accelerate(self, count: int) -> None:
-        """Accelerate counts whole passes from 0, so go on by those from the program's last word."""
-        before, self._accelerate_count = self._accelerate_count, count
-        asked = self._take_asked_epoch()
-        if not self._cursor.get().has_epoch:
-            self._set_epoch(count if asked is None else asked, None)
-        elif asked is None and count != before:
-            self._set_epoch(self.part.epoch + 1, None)
+    def _check_accelerates_count(self, count: int) -> None:
+        """Accelerate's loader sets its count of whole passes as the epoch. Raises unless that is meant."""
+        meant = self._told_epoch
+        if meant is None and self._cursor.get().has_epoch:
+            meant = self.part.epoch + (count > self.part.epoch or self._checks.has_been_read())
+        if meant is not None and count != meant:
+            raise EpochRepeated(
+                f"the loader from accelerator.prepare() counts its own passes, and would read epoch {count} "
+                f"in place of epoch {meant}. To fix it, call set_epoch(epoch) on that loader before each "
+                "pass, or use reshuffle.accelerate.prepare(accelerator, loader)"
+            )
+        self._told_epoch = None
 
     def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
         """The state that was loaded for this epoch. It holds until another epoch or state is given."""
