@@ -63,7 +63,15 @@ The page's own text has the slash, so S3 and Google markers now cost no request,
 
 A list also lost its say if only another configuration was there, or if each shard had an excluded sample. Energon's exclusions were seen only in `.tar` files. And a window could cut across the last of three axes.
 
+The checks had also slowed indexing. These are seconds of user CPU for 60,000 small files, in debug builds run in turns on a busy machine:
+
+| build | three runs |
+|---|---|
+| 0.2.0 | 2.9, 2.6, 2.3 |
+| unpacking a file's start once and not twice: the first guess, which gained nothing that showed | 3.6, 3.6, 3.6 |
+| also finding a path's ending once, and not for each of 17 compressions | 1.8, 2.0, 1.8 |
+
 ## Not covered
 
 Energon's exclusions of single samples are refused and not applied. A container of many records under a name like any sample's is one sample.
-The last shard of a count with no total cannot be missed.
+The last shard of a count with no total cannot be missed, nor can one of `s-0`, `s-1`, whose name does not say that it counts shards.

@@ -228,10 +228,11 @@ pub fn is_litdata_chunk(path: &[u8]) -> bool {
 
 /// The path without an ending such as `.gz`, and that ending without its dot.
 pub fn split_compression(path: &[u8]) -> (&[u8], Option<&'static str>) {
+    let last = extension(path);
     match COMPRESSIONS
         .into_iter()
         .chain(COMPRESSED_TARS)
-        .find(|known| known.as_bytes().eq_ignore_ascii_case(extension(path)))
+        .find(|known| known.as_bytes().eq_ignore_ascii_case(last))
     {
         Some(ending) => (&path[..path.len() - ending.len() - 1], Some(ending)),
         None => (path, None),

@@ -3,7 +3,7 @@
 //! Real shards have all kinds of names, so these go by a file's bytes wherever its format has a signature. Each
 //! signature is long enough, or is checked against the file's size, so that no image, sound or text has it by chance.
 
-use std::io::Read;
+use std::{cell::LazyCell, io::Read};
 
 use crc_fast::CrcAlgorithm;
 
@@ -22,6 +22,7 @@ const UNFINISHED: [&str; 8] =
 /// The format of a file of many records, by its name and its first bytes.
 pub fn records_by_start(path: &[u8], start: &[u8], file_bytes: u64) -> Option<&'static str> {
     let has = |offset: usize, magic: &[u8]| start.get(offset..).is_some_and(|rest| rest.starts_with(magic));
+    let unpacked = LazyCell::new(|| unpacked_start(start));
     Some(match extension(split_compression(path).0) {
         b"tfrecord" | b"tfrecords" | b"tfrec" => "TFRecord",
         b"avro" => "Avro",
@@ -34,14 +35,14 @@ pub fn records_by_start(path: &[u8], start: &[u8], file_bytes: u64) -> Option<&'
         ending if ending.starts_with(b"tfrecord-") => "TFRecord",
         ending if ending.starts_with(b"array_record-") => "ArrayRecord",
         b"db" | b"sqlite" | b"sqlite3" if has(0, b"SQLite format 3\0") => "SQLite",
-        _ if is_tfrecord(start) || is_tfrecord(&unpacked_start(start)) => "TFRecord",
+        _ if is_tfrecord(start) || is_tfrecord(&unpacked) => "TFRecord",
         _ if has(0, b"\x83\xaf\x70\xd1\x0d\x88\x4a\x3f") => "ArrayRecord",
         _ if has(0, b"Obj\x01") && start.windows(11).any(|word| word == b"avro.schema") => "Avro",
         _ if is_recordio(start, file_bytes) => "RecordIO",
         _ if has(16, b"\xde\xc0\xef\xbe\x01\0\0\0") => "LMDB",
         _ if has(0, b"SEQ\x06") && has(5, b"org.") => "SequenceFile",
         _ if has(8, b"DUCK") && has(13, &[0; 7]) => "DuckDB",
-        _ if [start, &unpacked_start(start)].iter().any(|it| it.starts_with(b"WARC/1.")) => "WARC",
+        _ if [start, &unpacked].iter().any(|it| it.starts_with(b"WARC/1.")) => "WARC",
         _ if is_litdata(path, start, file_bytes) => "LitData",
         _ => return None,
     })
