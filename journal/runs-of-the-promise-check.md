@@ -76,6 +76,10 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | fffaf33 | seeds 990001 to 990012: each transport, with and without etcd, 5 and 17 members, with no round left out | 37 | 213 | 2,650 | none |
 | fffaf33 | `--launches`, seeds 990013 and 990014 | 4 | 30 | 82 | none |
 | 4d872bf | `--launches`, with Accelerate and the Trainer, which those had not drawn: seeds 990015 and 990016 | 2 | 10 | 32 | none |
+| ac9e63f8 | seeds 1410001 to 1410004: peers, multicast, and relay and multicast with etcd | 10 | 70 | 836 | D28 in 1 |
+| ac9e63f8 | `--upgrade-from` 0.2.0, seeds 1410005, 1410006 and 1410011: each transport, peers with etcd | 10 | 78 | 879 | D23 in 1, below |
+| ac9e63f8 | `--launches`, seeds 1410007, 1410008 (etcd, from 0.2.0) and 1410012 | 3 | 20 | 69 | D74 in 1, below |
+| ac9e63f8 | the rounds on names, `init`, stalls and pinning, and `liar`: seeds 1410009, 1410010 and 1410013 | 12 | 40 | 459 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -143,3 +147,20 @@ With all voters there, and the leader and those that saved an `add` wiped, c9564
 
 **The rules on the weights can fire.** In scratch copies, a state that was one sample ahead broke **trained_once**, a resumed Trainer that took one step too few **all_epochs**, and a sample cut short **right_bytes**.
 A job of 37 samples has about one step an epoch, and so missed the first.
+
+**The split at ac9e63f8** (seed 1410006, `rollback`) came with the ballot. Etcd and three of five workers went back to old disks behind a cut. The late quorum took etcd's word, evicted the other two,
+and released two epochs again. 0.2.0 waited there for the silent masters. **D28** (seed 1410004) is the lost worker with no etcd, which the fault model now states. The advice worked.
+
+**The hang at ac9e63f8** (seed 1410007, `cut_off`) was of an elastic launch that lost rank 0's machine, and so the process group's store. `state_dict` compares counts through that store, whose calls have no timeout.
+Fifteen more cuts did not repeat it. Freezing the store's process before a save did, at the first try, where 0.2.0 raised at the group's timeout.
+
+**By hand at ac9e63f8,** about forty scripted cases on names, adoption and requeues found four faults:
+
+| case | what happened |
+|---|---|
+| `init` reached two masters, and one was away while the other founded the job. It came back to wiped workers, with the first down | it founded the job again, and an epoch had two memberships |
+| after `--new-job`, a launch had more machines of the deleted job than of the new one | it resumed the deleted job, and deleted the new one's folder |
+| a wiped master of a named job first heard the workers of an unnamed one | it turned its own workers away, and advised `init` |
+| new names on new machines, with an unnamed job of the same settings in etcd | each took that job's members |
+
+13664690 fixed the second and the fourth. It fixed the first for a master that had restarted, but not for one that was paused.
