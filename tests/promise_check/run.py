@@ -54,6 +54,8 @@ def settings_for(args, rng):
     }
     if args.launches:
         settings |= {"framework": rng.choice(args.frameworks), "masters": rng.choice([1, 1, 2, 3])}
+        # The first launch that has a `--job`. Any after launch 1 adopts the job.
+        settings["named_from"] = rng.choice([None, 2, 3] + [1, 1] * (not args.upgrade_from))
     return settings
 
 
@@ -65,7 +67,7 @@ def run_job(root, settings, choices, deadline):
         for play in ([rounds.upgrade] * bool(job.outdated) + plays) * goes_on:
             job.note("round", name=play.__name__)
             play(job)
-            goes_on = rounds.settle(job) and play not in rounds.MAY_SPLIT
+            goes_on = play is not rounds.all_wiped and rounds.settle(job) and play not in rounds.MAY_SPLIT
             if not goes_on or time.monotonic() > deadline:
                 break
         if goes_on:
