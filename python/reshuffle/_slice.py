@@ -63,20 +63,27 @@ class _LazySequence(Sequence[T]):
         return self._fetch(self._position(index))
 
 
-class Keys(_LazySequence[str]):
-    """A slice's keys. Compares equal to a list of the same keys, and pickles as one."""
-
-    def _fetch(self, position: int) -> str:
-        return self._native.key(position).decode("utf-8", "surrogateescape")
+class _LazyList(_LazySequence[T]):
+    """Compares equal to a list of the same items, and pickles as one."""
 
     def __eq__(self, other: object) -> bool:
-        return list(self) == list(other) if isinstance(other, Keys | list) else NotImplemented
+        return list(self) == list(other) if isinstance(other, _LazyList | list) else NotImplemented
 
     def __reduce__(self) -> tuple[Any, ...]:
         return list, (list(self),)
 
     def __repr__(self) -> str:
         return repr(list(self))
+
+
+class Keys(_LazyList[str]):
+    def _fetch(self, position: int) -> str:
+        return self._native.key(position).decode("utf-8", "surrogateescape")
+
+
+class Sizes(_LazyList[int]):
+    def _fetch(self, position: int) -> int:
+        return self._native.size(position)
 
 
 class Samples(_LazySequence[bytes]):
@@ -91,6 +98,14 @@ class Samples(_LazySequence[bytes]):
     def keys(self) -> Sequence[str]:
         """Each sample's path inside the corpus. Bytes that are not UTF-8 appear as in `os.fsdecode`."""
         return Keys(self._native)
+
+    @property
+    def sizes(self) -> Sequence[int]:
+        """`sizes[i]` is `len(part[i])`, without reading the sample.
+
+        Rows and entries of compressed shards carry their own size, so those are verified, but not unpacked.
+        """
+        return Sizes(self._native)
 
     @cached_property
     def members(self) -> list[str]:

@@ -130,11 +130,19 @@ impl Slice {
     /// The original of what [`Slice::read_into`] gave, or `None` if that is the original.
     pub fn decompress(&self, position: usize, stored: &[u8]) -> Result<Option<Vec<u8>>, ClientError> {
         let key = self.key(position, &mut keep_waiting)?;
-        reshuffle_compression::decompress(key, stored).map_err(|cause| ClientError::Unreadable {
-            key: String::from_utf8_lossy(key).into(),
-            file: self.header.data_file.clone(),
-            cause,
-        })
+        reshuffle_compression::decompress(key, stored).map_err(|cause| self.unreadable(key, cause))
+    }
+
+    /// The length of what [`Slice::read`] gives. A compressed sample's is in its own header, so a sample that may be
+    /// compressed is read and verified.
+    pub fn original_size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
+        let (key, stored_size) = (self.key(position, on_wait)?, self.size(position, on_wait)?);
+        if !reshuffle_compression::may_be_compressed(key) {
+            return Ok(stored_size);
+        }
+        let mut stored = vec![0; stored_size];
+        self.read_into(position, &mut stored, on_wait)?;
+        reshuffle_compression::original_size(key, &stored).map_err(|cause| self.unreadable(key, cause))
     }
 
     /// The sample's length as it is stored. Waits only if the worker had no copy when it listed the slice.
@@ -173,11 +181,7 @@ impl Slice {
                 break;
             }
         }
-        outcome.map_err(|cause| ClientError::Unreadable {
-            key: String::from_utf8_lossy(&entry.key).into(),
-            file: self.header.data_file.clone(),
-            cause,
-        })
+        outcome.map_err(|cause| self.unreadable(&entry.key, cause))
     }
 
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
@@ -200,6 +204,11 @@ impl Slice {
     /// that would close them.
     pub fn close_files(&self) {
         self.files.close();
+    }
+
+    fn unreadable(&self, key: &[u8], cause: io::Error) -> ClientError {
+        let (key, file) = (String::from_utf8_lossy(key).into(), self.header.data_file.clone());
+        ClientError::Unreadable { key, file, cause }
     }
 
     fn cell(&self, position: usize) -> Result<&OnceBox<Entry>, ClientError> {

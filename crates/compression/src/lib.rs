@@ -41,9 +41,16 @@ pub fn compressor() -> String {
 /// The sample's compressed form, or `None` if it is better stored as it is.
 pub fn compress(key: &[u8], sample: &[u8]) -> Option<Vec<u8>> {
     assert!(sample.len() <= MAX_SAMPLE_BYTES, "a sample of {} bytes could not be restored", sample.len());
+    debug_assert!(may_be_compressed(key), "a trainer would take this sample's stored size for its own");
     let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(sample)).expect("zstd takes any bytes");
     let is_worthwhile = TAG_BYTES + frame.len() < sample.len() - sample.len() / LEAST_SAVING_DIVISOR;
     (is_worthwhile || is_compressed(key, sample)).then(|| [&tag(key)[..], &frame].concat())
+}
+
+/// False for keys that are neither a row's (`a.jsonl#7`) nor a compressed shard's entry's (`a.tar.gz/7`).
+pub fn may_be_compressed(key: &[u8]) -> bool {
+    let mut folders = key.rsplit(|&byte| byte == b'/').skip(1);
+    key.contains(&b'#') || folders.any(|name| name.contains(&b'.') && !name.ends_with(b".tar"))
 }
 
 pub fn is_compressed(key: &[u8], stored: &[u8]) -> bool {
@@ -55,11 +62,17 @@ pub fn decompress(key: &[u8], stored: &[u8]) -> io::Result<Option<Vec<u8>>> {
     if !is_compressed(key, stored) {
         return Ok(None);
     }
-    let frame = &stored[TAG_BYTES..];
-    match zstd::zstd_safe::get_frame_content_size(frame) {
-        Ok(Some(bytes)) if bytes <= MAX_SAMPLE_BYTES as u64 => {
-            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, bytes as usize)).map(Some)
-        }
+    let bytes = original_size(key, stored)?;
+    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&stored[TAG_BYTES..], bytes)).map(Some)
+}
+
+/// The length of a stored sample's original.
+pub fn original_size(key: &[u8], stored: &[u8]) -> io::Result<usize> {
+    if !is_compressed(key, stored) {
+        return Ok(stored.len());
+    }
+    match zstd::zstd_safe::get_frame_content_size(&stored[TAG_BYTES..]) {
+        Ok(Some(bytes)) if bytes <= MAX_SAMPLE_BYTES as u64 => Ok(bytes as usize),
         _ => Err(io::Error::other("its compressed form gives no size, or too large a one")),
     }
 }

@@ -155,6 +155,10 @@ impl Slice {
         blocking(py, None, |on_wait| self.0.key(position, on_wait))
     }
 
+    fn size(&self, py: Python, position: usize) -> PyResult<usize> {
+        blocking(py, None, |on_wait| self.0.original_size(position, on_wait))
+    }
+
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
     fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
         let size = blocking(py, None, |on_wait| self.0.size(position, on_wait))?;
