@@ -15,6 +15,8 @@ from reshuffle._marks import Mark, one_for_one
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
+from reshuffle._stages import bucket, pack
+from reshuffle._stream_mark import StreamMark
 from reshuffle._validation import ValidationPart
 from reshuffle._webdataset import fields
 from reshuffle._worker import Job, Worker, connect
@@ -22,6 +24,7 @@ from reshuffle.errors import (
     DividedTwice,
     EpochRepeated,
     Error,
+    FellBehind,
     MembershipMismatch,
     PositionUnknown,
     Refused,
@@ -39,6 +42,7 @@ __all__ = [
     "DividedTwice",
     "EpochRepeated",
     "Error",
+    "FellBehind",
     "Job",
     "Mark",
     "MembershipMismatch",
@@ -49,14 +53,17 @@ __all__ = [
     "Slice",
     "SliceExpired",
     "StateMismatch",
+    "StreamMark",
     "Timeout",
     "Unreachable",
     "Unreadable",
     "ValidationPart",
     "Worker",
+    "bucket",
     "checkpoint",
     "connect",
     "fields",
     "one_for_one",
+    "pack",
     "row",
 ]

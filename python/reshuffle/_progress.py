@@ -1,15 +1,26 @@
 """Shows the user what a trainer is waiting for."""
 
 import logging
+import re
 import shutil
 import sys
 import time
 from dataclasses import dataclass
+from typing import ClassVar
+
+from reshuffle.errors import Timeout
 
 log = logging.getLogger("reshuffle")
 
 SHOW_AFTER_S = 1.0
 LOG_EVERY_S = 30.0
+EXPLAIN_AFTER_S = 15.0
+
+RAN_DRY = (
+    "If those ranks wait for this one in a collective call, the job hangs since this rank ran out of batches "
+    "before them, as happens with packing, dynamic batches or filters. To fix it, read through "
+    "reshuffle.torch.Stream, in which ranks may be in neighbouring epochs (docs/packing.md)"
+)
 
 
 @dataclass(frozen=True)
@@ -51,3 +62,31 @@ class ProgressDisplay:
         if line != self._line:
             self._line = line
             print(f"\r\x1b[K{line}", end="", file=sys.stderr, flush=True)
+
+
+class StallHint:
+    """Explains a wait in which a rank is through with an epoch, and others do not come to its end."""
+
+    # The sockets from which this process has had a slice, and those whose wait it has explained.
+    _trained_at: ClassVar[set[str]] = set()
+    _explained: ClassVar[set[str]] = set()
+
+    def __init__(self, socket: str) -> None:
+        self._socket = socket
+        self._applies = False
+
+    def observe(self, progress: Progress) -> None:
+        is_for_ranks = re.search(r"to ask for (an |the rest of )?epoch", progress.waiting_for)
+        self._applies = bool(is_for_ranks) and self._socket in self._trained_at
+        if self._applies and progress.waited_s >= EXPLAIN_AFTER_S and self._socket not in self._explained:
+            self._explained.add(self._socket)
+            log.warning("reshuffle: %s. %s", progress, RAN_DRY)
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        if error is None:
+            self._trained_at.add(self._socket)
+        elif isinstance(error, Timeout) and self._applies:
+            error.args = (f"{error}. {RAN_DRY}",)

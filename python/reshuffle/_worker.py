@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from reshuffle import _native
 from reshuffle._checkpoint import check_workers_job, remember_worker, split
-from reshuffle._progress import Progress, ProgressDisplay
+from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
 
@@ -48,6 +48,7 @@ class Worker:
         self.socket = socket
         self._rank = local_rank, local_ranks
         self._closed = False
+        self._explains_stalls = True
 
     def epoch(
         self,
@@ -92,12 +93,14 @@ class Worker:
             raise ValueError(f"no slice has a position {first_position}")
         if isinstance(members, str):
             raise TypeError(f"members is a list of worker names, such as [{members!r}]")
-        started, display = time.monotonic(), ProgressDisplay()
+        started, display, hint = time.monotonic(), ProgressDisplay(), StallHint(self.socket)
 
         def observe(held_samples: int, slice_samples: int, waiting_for: str) -> None:
             now = Progress(epoch, time.monotonic() - started, held_samples, slice_samples, waiting_for)
             if progress:
                 display.show(now)
+            if self._explains_stalls:
+                hint.observe(now)
             if on_wait:
                 on_wait(now)
 
@@ -108,7 +111,8 @@ class Worker:
         if saved_in and (job := self.job(timeout)):
             check_workers_job(checkpoint, self.socket, job.id)
         try:
-            native = self._native_worker().epoch(epoch, stages, names, early_from, timeout, observe)
+            with hint:
+                native = self._native_worker().epoch(epoch, stages, names, early_from, timeout, observe)
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)

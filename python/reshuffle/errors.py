@@ -47,3 +47,7 @@ class DividedTwice(Error):
 
 class EpochRepeated(Error):
     """A dataset is read a second time with no new `set_epoch`. The message names the fix."""
+
+
+class FellBehind(Error):
+    """One rank of a `Stream` is a whole epoch behind another. The message names it, and the fix."""

@@ -6,12 +6,14 @@ from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
 from reshuffle.torch._positions import Tail
 from reshuffle.torch._stateful import load_loader_state
+from reshuffle.torch._stream.stream import Stream
 from reshuffle.torch._validation import ValidationDataset, ValidationLoader
 
 __all__ = [
     "Dataset",
     "EpochLoader",
     "ImageFolder",
+    "Stream",
     "Tail",
     "ValidationDataset",
     "ValidationImageFolder",

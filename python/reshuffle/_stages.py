@@ -1,0 +1,188 @@
+"""Stages that make batches of samples of unequal length. Imports no framework.
+
+Each holds samples back, and lists them in its marks. A resumed stream draws those again first, and since a
+stage's next batch depends only on what it holds, the batches are the same as without the resume.
+"""
+
+import operator
+from bisect import bisect_left, insort
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from itertools import chain
+from typing import Any
+
+from reshuffle._marks import Mark
+from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
+from reshuffle.errors import Error
+
+# An item, its mark, and the draws since the item before it. A resume repeats all of those draws, so that an
+# earlier stage drops or merges them as it did before.
+_Drawn = tuple[Any, StreamMark, range]
+
+
+def pack(length: int, batch_size: int) -> Callable[[Iterable[Any]], Iterator[Any]]:
+    """A stage that joins 1-D arrays end to end, and cuts `[batch_size, length]` arrays from that.
+
+    It adds no padding and no separator. Tensors give tensors, and anything else gives NumPy arrays. Outside a
+    `Stream` it takes bare arrays, and leaves out the tokens after the last whole batch.
+    """
+    return _Pack(_positive("length", length), _positive("batch_size", batch_size))
+
+
+def bucket(
+    length: Callable[[Any], float] = len, *, budget: float, buffer: int = 1000
+) -> Callable[[Iterable[Any]], Iterator[Any]]:
+    """A stage that yields lists of items of like length. Outside a `Stream` it takes bare items.
+
+    Args:
+        length: Gives an item's length, in any unit.
+        budget: The most that a list's count times its longest length may be. A longer item raises.
+        buffer: How many items to choose from. Each list has the one that has waited longest.
+    """
+    if not callable(length):
+        raise TypeError(f"bucket's length is a function of an item, such as len, not {length!r}")
+    if not budget > 0:
+        raise ValueError(f"budget must be above 0, not {budget}")
+    return _Bucket(length, budget, _positive("buffer", buffer))
+
+
+class _BadItem(Error, ValueError):
+    """A stage cannot put this item into any batch."""
+
+
+class _HoldingStage:
+    """Takes and yields `(item, mark)` pairs in a stream, and bare items elsewhere."""
+
+    def __call__(self, inputs: Iterable[Any]) -> Iterator[Any]:
+        rest = iter(inputs)
+        for first in rest:
+            mark = first[1] if isinstance(first, tuple | list) and len(first) == 2 else None
+            if isinstance(mark, Mark):
+                raise Error(
+                    "pack() and bucket() give ranks different numbers of batches in an epoch, so they do not "
+                    "go with an EpochLoader; use reshuffle.torch.Stream(dataset, stage)"
+                )
+            items = chain([first], rest)
+            if isinstance(mark, StreamMark):
+                yield from self._batches(_with_draws(items))
+            else:
+                pairs = ((it, StreamMark(0, at + 1, f"item {at}")) for at, it in enumerate(items))
+                yield from (batch for batch, _ in self._batches(_with_draws(pairs)))
+
+    def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
+        raise NotImplementedError
+
+
+def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
+    drawn = 0
+    for item, mark in pairs:
+        if mark._owed is not None:
+            raise Error("a stream takes one pack() or one bucket(), not several")
+        if mark._drawn <= drawn:
+            raise Error(OUT_OF_ORDER)
+        yield item, mark, range(drawn, mark._drawn)
+        drawn = mark._drawn
+
+
+@dataclass(frozen=True)
+class _Pack(_HoldingStage):
+    length: int
+    batch_size: int
+
+    def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
+        import numpy as np  # The package itself needs no NumPy.
+
+        batch_tokens = room = self.batch_size * self.length
+        pieces: list[Any] = []
+        for item, mark, draws in items:
+            tokens, used = np.asarray(item), mark._resumed_tokens
+            if tokens.ndim != 1 or tokens.dtype.kind in "OSU":
+                raise _BadItem(
+                    f"pack() takes 1-D arrays of numbers, but {mark._key} gave {type(item).__name__} of "
+                    f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
+                )
+            while len(tokens) - used >= room:
+                pieces.append(tokens[used : used + room])
+                used += room
+                batch = np.concatenate(pieces).reshape(self.batch_size, self.length)
+                pieces, room = [], batch_tokens
+                owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
+                after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
+                yield item.new_tensor(batch) if hasattr(item, "new_tensor") else batch, after
+            if used < len(tokens):
+                pieces.append(tokens[used:] if used else tokens)
+                room -= len(tokens) - used
+
+
+@dataclass(frozen=True)
+class _Bucket(_HoldingStage):
+    length: Callable[[Any], float]
+    budget: float
+    buffer: int
+
+    def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
+        waiting = _Buffer(self.budget)
+        for item, mark, draws in items:
+            length = self.length(item)
+            if not 0 <= length <= self.budget:
+                raise _BadItem(
+                    f"{mark._key} has length {length}, which does not fit bucket's budget of {self.budget}; "
+                    "raise the budget, or cut or drop such items before this stage"
+                )
+            waiting.add(item, float(length), draws)
+            if len(waiting) == self.buffer:
+                yield waiting.take_batch(mark)
+        while len(waiting):
+            yield waiting.take_batch(mark)
+
+
+class _Buffer:
+    """The items that wait in `bucket`, each known by its first draw."""
+
+    def __init__(self, budget: float) -> None:
+        self._budget = budget
+        self._by_length: list[tuple[float, int]] = []
+        self._by_age: OrderedDict[int, tuple[float, Any]] = OrderedDict()
+        self._draws: dict[int, range] = {}
+
+    def __len__(self) -> int:
+        return len(self._by_length)
+
+    def add(self, item: Any, length: float, draws: range) -> None:
+        insort(self._by_length, (length, draws.start))
+        self._by_age[draws.start], self._draws[draws.start] = (length, item), draws
+
+    def take_batch(self, latest: StreamMark) -> tuple[list[Any], StreamMark]:
+        chosen, batch = self._around_the_oldest(), []
+        for _, number in self._by_length[chosen]:
+            batch.append(self._by_age.pop(number)[1])
+            del self._draws[number]
+        del self._by_length[chosen]
+        return batch, StreamMark(latest._issuer, latest._drawn, latest._key, 0, tuple(self._draws.values()))
+
+    def _around_the_oldest(self) -> slice:
+        """Grows a run from the oldest item, by whichever neighbour adds less padding, while it fits."""
+        by_length, oldest = self._by_length, next(iter(self._by_age))
+        longest = self._by_age[oldest][0]
+        start = bisect_left(by_length, (longest, oldest))
+        stop = start + 1
+        while ((count := stop - start) + 1) * longest <= self._budget:
+            longer = by_length[stop][0] if stop < len(by_length) else None
+            if (
+                longer is not None
+                and (count + 1) * longer <= self._budget
+                and (not start or count * (longer - longest) <= longest - by_length[start - 1][0])
+            ):
+                longest, stop = longer, stop + 1
+            elif start:
+                start -= 1
+            else:
+                break
+        return slice(start, stop)
+
+
+def _positive(name: str, count: int) -> int:
+    if operator.index(count) < 1:
+        raise ValueError(f"{name} must be at least 1, not {count}")
+    return operator.index(count)

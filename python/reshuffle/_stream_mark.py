@@ -1,0 +1,41 @@
+"""The mark that travels with each item of a `Stream`. Imports no framework."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass(slots=True, unsafe_hash=True)  # Not frozen, which would triple its cost for each sample.
+class StreamMark:
+    """The position just after an item of a `Stream`. Pass it on or commit it, and never change it."""
+
+    # Names the iterator, which numbers the samples that it draws from 0.
+    _issuer: int = field(repr=False)
+    _drawn: int
+    # The key of the last sample drawn, and how many of its tokens were trained on before a resume.
+    _key: str
+    _resumed_tokens: int = field(default=0, repr=False)
+    # The draws that `pack` or `bucket` holds back. None before such a stage.
+    _owed: tuple[range, ...] | None = field(default=None, repr=False)
+    # How many tokens of the last sample `pack` has used, if it owes the others.
+    _used_tokens: int = 0
+    # The stream sets these as a batch leaves it: its number, the samples that were skipped before it, and the
+    # epoch that the last skip led to.
+    _batch: int = 0
+    _skipped: int = field(default=0, repr=False)
+    _skipped_to: int = field(default=0, repr=False)
+
+    def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
+        held = self._owed, self._used_tokens
+        return StreamMark(self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to)
+
+    def _follows(self, other: "StreamMark | None") -> bool:
+        return other is None or self._progress() > other._progress()
+
+    def _progress(self) -> tuple[int, bool, int]:
+        return self._drawn, not self._owed, self._used_tokens
+
+
+OUT_OF_ORDER = (
+    "a stage has repeated a mark or yielded marks out of order, so a commit would cover samples that are "
+    "still to come. Your own stages may change, drop or merge items; only pack() splits them, and only "
+    "bucket() reorders them"
+)

@@ -1,0 +1,94 @@
+"""Notes that the ranks of one stream leave for each other, in the process group's store.
+
+A collective call would not do: the rank that has to hear may be inside another one.
+"""
+
+import json
+import logging
+import time
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import torch.distributed as dist
+
+from reshuffle import Error, Timeout
+
+log = logging.getLogger("reshuffle")
+
+# A rank looks at the board this often, unless all ranks together would then exceed the store's share.
+LOOK_EVERY_S = 0.01
+LOOKS_PER_S = 5000
+WARN_EVERY_S = 30.0
+
+
+class Board:
+    """No call blocks in the store, so two threads may share a board."""
+
+    def __init__(self, name: str, ranks: int) -> None:
+        self.look_every_s = max(LOOK_EVERY_S, ranks / LOOKS_PER_S)
+        self._prefix, self._ranks = f"reshuffle/stream/{name}/", ranks
+        self._world = weakref.ref(dist.group.WORLD)
+        # The trainer may block the group's own connection, as when NCCL sets up a group's first collective.
+        store = _default_store()
+        inner = getattr(store, "_underlying_non_prefix_store", None)
+        is_shared = isinstance(inner, dist.TCPStore)  # type: ignore[attr-defined]
+        self._own_connection = store.clone() if is_shared and hasattr(store, "clone") else None
+
+    def put(self, topic: str, note: object) -> None:
+        """The first note on a topic stands."""
+        self._store().compare_set(self._prefix + topic, "", json.dumps(note))
+
+    def get(self, topic: str) -> Any:
+        """None if there is no note yet."""
+        store, key = self._store(), self._prefix + topic
+        return json.loads(store.get(key)) if store.check([key]) else None
+
+    def contribute(self, topic: str, number: int, replaces: str | None = None) -> None:
+        """Once every rank has, the topic's note is their least and their greatest number.
+
+        Args:
+            replaces: A topic that this rank will not look at again.
+        """
+        store, key = self._store(), self._prefix + topic
+        store.append(f"{key}/numbers", f"{number} ")
+        if store.add(f"{key}/ranks", 1) == self._ranks:
+            numbers = list(map(int, store.get(f"{key}/numbers").split()))
+            self.put(topic, [min(numbers), max(numbers)])
+            for old in [f"{key}/numbers", f"{key}/ranks", *([self._prefix + replaces] if replaces else [])]:
+                store.delete_key(old)
+
+    def await_note(self, topic: str, on_wait: Callable[[], None]) -> Any:
+        pause_s = self.look_every_s / 100
+        while (note := self.get(topic)) is None:
+            on_wait()
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, self.look_every_s)
+        return note
+
+    def _store(self) -> Any:
+        """Keeps no reference to the group's store, whose file or port must go when the group is destroyed."""
+        if dist.group.WORLD is None or self._world() is not dist.group.WORLD:
+            raise Error("this stream's process group has been destroyed; make a new dataset and stream")
+        return self._own_connection or _default_store()
+
+
+class Wait:
+    """One wait of the trainer. It warns now and then, and ends at the dataset's timeout."""
+
+    def __init__(self, timeout_s: float | None) -> None:
+        self._timeout_s = timeout_s
+        self._began = self._warned = time.monotonic()
+
+    def go_on(self, waiting_for: str) -> None:
+        now = time.monotonic()
+        line = f"the stream has waited {now - self._began:.0f} s for {waiting_for}"
+        if self._timeout_s is not None and now - self._began > self._timeout_s:
+            raise Timeout(line)
+        if now - self._warned > WARN_EVERY_S:
+            self._warned = now
+            log.warning("reshuffle: %s", line)
+
+
+def _default_store() -> Any:
+    return dist.distributed_c10d._get_default_store()

@@ -1,0 +1,110 @@
+"""Resumes a stream on other machines or ranks.
+
+A checkpoint has one count for each machine: the start of its slice that is wholly done with. The samples that
+its ranks have used beyond that point get new positions, so they are known by a fingerprint of their keys.
+"""
+
+import base64
+import hashlib
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from reshuffle import PositionUnknown, checkpoint
+from reshuffle.torch._stream.state import END, Drawn, Position, Rest, State, digest, rank_name
+
+# Fingerprints are kept for the last few epochs, and for more if those are so short that a buffer spans many.
+KEPT_EPOCHS = 4
+KEPT_SAMPLES = 2**20
+
+
+def fingerprint(key: str) -> int:
+    """Never 0, which stands for a sample that was left out."""
+    hashed = hashlib.blake2b(key.encode("utf-8", "surrogateescape"), digest_size=8)
+    return int.from_bytes(hashed.digest(), "little") or 1
+
+
+def unpacked(text: str) -> list[int]:
+    return list(map(int, np.frombuffer(base64.b64decode(text), "<u8")))
+
+
+def _packed(fingerprints: Sequence[int] | NDArray[np.uint64]) -> str:
+    return base64.b64encode(np.asarray(fingerprints, "<u8").tobytes()).decode()
+
+
+class Fingerprints:
+    """Those of the samples that one rank has read, by epoch and index."""
+
+    def __init__(self, start: Position, earlier: Drawn | None) -> None:
+        self._by_epoch: dict[int, NDArray[np.uint64]] = {}
+        self._known_from = (start.epoch, start.index) if earlier is None else (0, 0)
+        for epoch, (first, text) in (earlier or {}).items():
+            if fingerprints := unpacked(text):
+                self.add(epoch, range(first, first + len(fingerprints)), fingerprints)
+
+    def add(self, epoch: int, indices: Sequence[int], fingerprints: Iterable[int]) -> None:
+        known = self._by_epoch.get(epoch, np.zeros(0, np.uint64))
+        if indices[-1] >= len(known):
+            known = self._by_epoch[epoch] = np.concatenate([known, np.zeros(indices[-1] + 1, np.uint64)])
+            self._forget_old_epochs()
+        known[indices] = np.fromiter(fingerprints, np.uint64)
+
+    def drawn(self, state: State, worker: str, local_rank: int) -> Drawn | None:
+        """What this rank has drawn beyond its machine's counts. None if some of that is not known."""
+        own, ranks, drawn = state.positions[rank_name(worker, local_rank)], dict(state.layout)[worker], {}
+        for epoch in range(state.open_epochs.start, own.epoch + 1):
+            if (count := _machines_count(state, worker, ranks, epoch)) >= END:
+                continue
+            first, end = len(range(local_rank, count, ranks)), own.first_undrawn(epoch)
+            if first < end:
+                if (epoch, first) < self._known_from:
+                    return None
+                known = self._by_epoch.get(epoch, np.zeros(0, np.uint64))
+                drawn[epoch] = first, _packed(np.trim_zeros(known[first:end], "b"))
+        return drawn
+
+    def _forget_old_epochs(self) -> None:
+        while len(self._by_epoch) > KEPT_EPOCHS and sum(map(len, self._by_epoch.values())) > KEPT_SAMPLES:
+            oldest = min(self._by_epoch)
+            self._known_from = max(self._known_from, (oldest + 1, 0))
+            del self._by_epoch[oldest]
+
+
+def rests_of(state: State) -> dict[int, Rest]:
+    """What is left of each epoch that the state's ranks have begun."""
+    members = digest(worker for worker, _ in state.layout)
+    if (
+        not state.is_complete
+        or any(state.drawn.get(rank) is None for rank in state.positions)
+        or any(it != members for position in state.positions.values() for it in position.members.values())
+    ):
+        raise PositionUnknown(
+            "this state does not say which samples every rank has used, so it resumes only on the machines "
+            "and ranks that saved it. To save one for any, give the dataset elastic=True from the start, "
+            "and call stream.gather() on all ranks before each state_dict()"
+        )
+    return state.rests | {epoch: _rest(state, epoch) for epoch in state.open_epochs}
+
+
+def _rest(state: State, epoch: int) -> Rest:
+    before = state.rests.get(epoch, Rest())
+    done, used_tokens = set(unpacked(before.done)), dict(before.used_tokens)
+    for rank, position in state.positions.items():
+        first, text = (state.drawn[rank] or {}).get(epoch, (0, ""))
+        owed, cuts = set(position.owed.get(epoch, ())), position.used_tokens.get(epoch, {})
+        for index, sample in enumerate(unpacked(text), first):
+            if index not in owed:
+                done.add(sample)
+            elif index in cuts:
+                used_tokens[sample] = cuts[index]
+    counts = {worker: _machines_count(state, worker, ranks, epoch) for worker, ranks in state.layout}
+    stages = before.checkpoint
+    if any(counts.values()):
+        stages = checkpoint(counts, counts, after=stages, job=state.job)
+    return Rest(stages, _packed(sorted(done - {0})), used_tokens)
+
+
+def _machines_count(state: State, worker: str, ranks: int, epoch: int) -> int:
+    """The first position in the worker's slice that any of its ranks needs."""
+    return min(it + ranks * state.positions[rank_name(worker, it)].first_needed(epoch) for it in range(ranks))

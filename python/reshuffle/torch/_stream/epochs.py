@@ -1,0 +1,305 @@
+"""Asks for each epoch as soon as any rank needs it.
+
+An epoch is released once every rank has asked, and the slice before it then expires. A rank that has samples
+left is waiting in a collective call for the one that has none. So a thread sets those aside, and asks for it.
+"""
+
+import atexit
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import count
+from typing import Any
+
+from reshuffle import Error, Progress, StateMismatch
+from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._ranks import MembershipWatch
+from reshuffle.torch._stream.board import Board, Wait
+from reshuffle.torch._stream.elastic import Fingerprints, fingerprint
+from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree
+from reshuffle.torch._stream.share import Sample, Share
+from reshuffle.torch._stream.state import END, Position, Rest, digest
+
+# The samples last read stay in memory, for a new iterator that goes back across an epoch's end.
+RECENT_BYTES = 16 * 2**20
+SAMPLE_OVERHEAD_BYTES = 250
+# A thread that is stuck in a read must not hold up the process's exit.
+STOP_WITHIN_S = 5.0
+
+# By process, socket and local rank. A worker must hear only one of them as that rank.
+_running: dict[tuple[int, str, int], "Epochs"] = {}
+
+
+@dataclass(frozen=True)
+class Start:
+    """Where a stream begins, when it is new or has loaded a state."""
+
+    rank: str
+    position: Position
+    rests: Mapping[int, Rest]
+    fingerprints: Fingerprints | None
+    """None unless the dataset is elastic."""
+    members: list[str] | None
+    """Those to name when asking for an epoch."""
+
+
+class _Stopped(Error):
+    """Ends the thread."""
+
+
+class Epochs:
+    """This rank's shares of consecutive epochs. Every rank of the board must make one."""
+
+    def __init__(
+        self, dataset: Dataset[Any], start: Start, board: Board | None, spill_dir: str | None, *, skips: bool
+    ) -> None:
+        self.pace = Pace(start.position.epoch, start.position.batches)
+        self.members: list[str] | None = None
+        """Those of the latest epoch."""
+        self.digests = dict(start.position.members)
+        """Of each epoch's members."""
+        self._dataset, self._start, self._board, self._spill_dir = dataset, start, board, spill_dir
+        self._alarm = Alarm(board, start.rank, self.pace) if board and not skips else None
+        self._recent = _Recent()
+        self._changed = threading.Condition()
+        self._shares: dict[int, Share] = {}
+        # The latest epochs that the trainer needs, that the worker was asked for, and that it has given.
+        self._wanted = self._asked = self._opened = -1
+        self._is_asking = self._is_stopped = False
+        self._failure: BaseException | None = None
+        self._waiting_for = "every rank to begin reading its stream"
+        self._thread = threading.Thread(target=self._run, name="reshuffle-epochs", daemon=True)
+        self._thread.start()
+
+    # In the trainer's thread.
+
+    def share(self, epoch: int) -> Share:
+        """Waits for the epoch's release."""
+        wait = Wait(self._dataset._timeout)
+        with self._changed:
+            self._wanted = max(self._wanted, epoch)
+            self._changed.notify_all()
+            while not self._changed.wait_for(lambda: self._opened >= epoch or self._failure, 0.1):
+                wait.go_on(self._waiting_for)
+            if self._failure and self._opened < epoch:
+                raise self._failure
+            if epoch not in self._shares:
+                raise _gone(epoch)
+            return self._shares[epoch]
+
+    def chunks(self, share: Share, indices: Iterator[int]) -> Iterator[list[Sample]]:
+        """Reads these samples. The rank is through with earlier epochs."""
+        self._close_before(share.epoch)
+        while found := share.read_chunk(indices):
+            chunk = [self._recall(share.epoch, it) if isinstance(it, int) else it for it in found]
+            self._recent.add(share.epoch, chunk)
+            if prints := self._start.fingerprints:
+                prints.add(share.epoch, [it[0] for it in chunk], (fingerprint(it[1]) for it in chunk))
+            yield chunk
+
+    def await_start(self) -> None:
+        """Raises if the ranks cannot begin together."""
+        if self._opened < 0:
+            self.share(self._start.position.first_epoch)
+
+    def check(self) -> None:
+        """Raises if a rank has fallen behind."""
+        if self._alarm:
+            if self._is_asking:  # Other ranks may have heard of the release already.
+                self._alarm.listen()
+            self._alarm.check()
+
+    def stop(self) -> None:
+        with self._changed:
+            self._is_stopped = True
+            self._changed.notify_all()
+        self._thread.join(STOP_WITHIN_S)
+        if not self._thread.is_alive():
+            self._close_before(self._opened + 1)
+
+    def _close_before(self, epoch: int) -> None:
+        for share in [it for it in self._shares.copy().values() if it.epoch < epoch]:
+            share.close()
+            if share.epoch < self._recent.first_epoch:
+                self._shares.pop(share.epoch, None)
+
+    def _recall(self, epoch: int, index: int) -> Sample:
+        if sample := self._recent.find(epoch, index):
+            return sample
+        self.check()
+        raise self._failure or _gone(epoch)
+
+    # In its own thread.
+
+    def _run(self) -> None:
+        try:
+            first = self._agree_on_first_epoch()
+            self._take_over()
+            share = self._open(first)
+            if self._board:
+                self._board.contribute("begun", 0)
+            self._publish(share)
+            if self._board:
+                # Until a rank has asked, the worker may count a killed trainer's request for the next epoch.
+                self._board.await_note("begun", self._check_stop)
+            for epoch in count(first + 1):
+                is_behind = self._is_behind(epoch, self._await_demand(epoch))
+                self._is_asking = True
+                if is_behind:
+                    share.close()
+                else:
+                    share.set_aside(self._spill_dir)
+                share = self._open(epoch)
+                self._publish(share)
+        except BaseException as error:
+            self._tell_others(error)
+            with self._changed:
+                self._failure, self._is_asking = error, False
+                self._changed.notify_all()
+
+    def _tell_others(self, error: BaseException) -> None:
+        """They would wait for ever for this rank to ask. A request that it has made outlasts a stop."""
+        epoch = 1 + (self._asked if isinstance(error, _Stopped) else self._opened)
+        if self._board:
+            with suppress(Error, RuntimeError):  # The store has gone, which they will notice.
+                self._board.put(
+                    f"failed/{epoch}", f"rank {self._start.rank} cannot go on to epoch {epoch}: {error}"
+                )
+
+    def _check_others(self, epoch: int) -> None:
+        failure = None
+        with suppress(Error, RuntimeError):  # The release needs no store.
+            failure = self._board and self._board.get(f"failed/{epoch}")
+        if failure:
+            raise Error(failure)
+
+    def _agree_on_first_epoch(self) -> int:
+        position = self._start.position
+        if not self._board:
+            return position.first_epoch
+        self._board.contribute("batches", -1 if self._alarm else position.batches)
+        self._board.contribute("first", position.first_epoch)
+        check_meetings_agree(*self._board.await_note("batches", self._check_stop))
+        return int(self._board.await_note("first", self._check_stop)[0])
+
+    def _take_over(self) -> None:
+        """Stops this rank's earlier stream, which no rank reads now that all have begun this one."""
+        name = os.getpid(), self._dataset._socket, self._dataset._ranks.local_rank
+        if earlier := _running.get(name):
+            earlier.stop()
+        _running[name] = self
+
+    def _await_demand(self, epoch: int) -> int:
+        """Returns the number of the batch for which some rank needs the epoch."""
+        board, topic = self._board, f"wanted/{epoch}"
+        while True:
+            with self._changed:
+                pause_s = board.look_every_s if board else None
+                self._changed.wait_for(lambda: self._wanted >= epoch or self._is_stopped, pause_s)
+            self._check_stop()
+            if self._wanted >= epoch:
+                if board:
+                    board.put(topic, self.pace.batches + 1)
+                return self.pace.batches + 1
+            if board and (batch := board.get(topic)):
+                return int(batch)
+
+    def _is_behind(self, epoch: int, batch: int) -> bool:
+        # The rest of an epoch can be so short that ranks pass it by chance.
+        if not self._alarm or epoch - 1 in self._start.rests:
+            return False
+        wanted_since = time.monotonic()
+        while (is_behind := self._alarm.is_behind(epoch, batch, wanted_since)) is None:
+            self._check_stop()
+            time.sleep(0.002)
+        return is_behind
+
+    def _open(self, epoch: int) -> Share:
+        dataset, start, ranks = self._dataset, self._start, self._dataset._ranks
+        worker, rest = dataset._worker(), start.rests.get(epoch, Rest())
+        worker._explains_stalls = self._board is None
+        watch = MembershipWatch(worker, ranks, is_named=start.members is not None)
+
+        def on_wait(progress: Progress) -> None:
+            self._waiting_for = f"epoch {epoch}, which waits for {progress.waiting_for}"
+            self._check_stop()
+            self._check_others(epoch)
+            watch(progress)
+
+        first = start.position.first_needed(epoch)
+        self._asked, self._waiting_for = epoch, f"epoch {epoch}"
+        part = worker.epoch(
+            epoch,
+            members=start.members,
+            checkpoint=rest.checkpoint,
+            early_start=dataset._early_start,
+            first_position=min(first * ranks.local_ranks, END),
+            progress=ranks.local_rank == 0,
+            on_wait=on_wait,
+        )
+        ranks.check_membership(epoch, part.members)
+        if self.digests.setdefault(epoch, digest(part.members)) != digest(part.members):
+            raise StateMismatch(
+                f"the state was saved when epoch {epoch} had other members than {', '.join(part.members)}, "
+                "so its position means nothing here; resume on the machines that it had"
+            )
+        self.members = part.members
+        positions = range(ranks.local_rank, len(part), ranks.local_ranks)
+        return Share(part, positions, first, rest, discards=dataset._discards is not None)
+
+    def _publish(self, share: Share) -> None:
+        if self._alarm:
+            self._alarm.listen()
+        with self._changed:
+            self._shares[share.epoch], self._opened, self._is_asking = share, share.epoch, False
+            self._changed.notify_all()
+
+    def _check_stop(self) -> None:
+        if self._is_stopped:
+            raise _Stopped(
+                "the stream has been closed, its process has ended, or a later one has taken its place"
+            )
+
+
+class _Recent:
+    """The samples that were read last."""
+
+    def __init__(self) -> None:
+        self._chunks: deque[tuple[int, list[Sample], int]] = deque()
+        self._bytes = 0
+
+    @property
+    def first_epoch(self) -> int:
+        return self._chunks[0][0] if self._chunks else 0
+
+    def add(self, epoch: int, chunk: list[Sample]) -> None:
+        size = sum(len(it[2]) for it in chunk) + SAMPLE_OVERHEAD_BYTES * len(chunk)
+        self._chunks.append((epoch, chunk, size))
+        self._bytes += size
+        while self._bytes > RECENT_BYTES and len(self._chunks) > 1:
+            self._bytes -= self._chunks.popleft()[2]
+
+    def find(self, epoch: int, index: int) -> Sample | None:
+        chunks = (
+            it for of, it, _ in reversed(self._chunks) if of == epoch and it[0][0] <= index <= it[-1][0]
+        )
+        return next((sample for chunk in chunks for sample in chunk if sample[0] == index), None)
+
+
+def _gone(epoch: int) -> Error:
+    return Error(
+        f"a new iterator begins at the last commit, which lies far back in epoch {epoch}, and that epoch is "
+        "over. Keep one iterator, or call stream.load_state_dict(stream.state_dict()) on every rank first"
+    )
+
+
+@atexit.register
+def _stop_all() -> None:
+    """A thread that is inside PyTorch while the interpreter ends would abort the process."""
+    for (pid, _, _), epochs in _running.copy().items():
+        if pid == os.getpid():
+            epochs.stop()

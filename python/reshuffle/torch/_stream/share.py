@@ -1,0 +1,152 @@
+"""One rank's samples of one epoch. They stay readable after the machine has given up its slice."""
+
+import os
+import pickle
+import tempfile
+import threading
+import zlib
+from array import array
+from collections.abc import Iterable, Iterator
+
+from reshuffle import Slice, Unreadable
+from reshuffle.torch._discards import Discards
+from reshuffle.torch._stream.elastic import fingerprint, unpacked
+from reshuffle.torch._stream.state import Rest
+
+# Its index in the share, its key and its bytes.
+Sample = tuple[int, str, bytes]
+
+# A chunk is what is read in one go, and sent to a loader process in one message.
+CHUNK_SAMPLES = 64
+CHUNK_BYTES = 2**20
+
+
+class Share:
+    """Every `local_ranks`-th sample of a slice. One thread may read it while another sets it aside."""
+
+    def __init__(
+        self, part: Slice, positions: range, first_needed: int, rest: Rest, *, discards: bool
+    ) -> None:
+        self.epoch = part.epoch
+        self.used_tokens: dict[int, int] = {}
+        """By index, how much of a sample was trained on before an elastic resume."""
+        self._done: set[int] = set()
+        self._part: Slice | None = part
+        self._spill: _Spill | None = None
+        self._positions = positions
+        self._first_unread = first_needed
+        self._discards = Discards() if discards else None
+        self._lock = threading.Lock()
+        if rest.done or rest.used_tokens:
+            self._recognise(part, rest)
+        self._discard(part, [*range(min(first_needed, len(positions))), *self._done])
+
+    def indices_from(self, first: int) -> Iterator[int]:
+        return self.not_done(range(first, len(self._positions)))
+
+    def not_done(self, indices: Iterable[int]) -> Iterator[int]:
+        """Leaves out the samples that were trained on before an elastic resume."""
+        return (it for it in indices if it not in self._done) if self._done else iter(indices)
+
+    def read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
+        """Reads the next few. A sample that is no longer kept appears as its bare index."""
+        with self._lock:
+            return self._read_chunk(indices)
+
+    def set_aside(self, folder: str | None) -> None:
+        """Copies the unread samples out of the slice, which may then be given up."""
+        with self._lock:
+            if self._part is not None and self._first_unread < len(self._positions):
+                unread = self.indices_from(self._first_unread)
+                self._spill = _Spill(folder, self._first_unread)
+                while chunk := self._read_chunk(unread):
+                    self._spill.add([it for it in chunk if not isinstance(it, int)])
+            self._part = None
+
+    def close(self) -> None:
+        with self._lock:
+            if self._spill:
+                self._spill.close()
+            self._part = self._spill = None
+
+    def _read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
+        chunk: list[Sample | int] = []
+        part, read, size = self._part, [], 0
+        keys = () if part is None else part.keys
+        for index in indices:
+            position = self._positions[index]
+            if part is not None:
+                sample: Sample | None = index, keys[position], part[position]
+            else:
+                sample = self._spill.read(index) if self._spill else None
+            chunk.append(sample or index)
+            read.append(index)
+            size += len(sample[2]) if sample else 0
+            if len(chunk) == CHUNK_SAMPLES or size >= CHUNK_BYTES:
+                break
+        if part is not None and read:
+            self._first_unread = max(self._first_unread, read[-1] + 1)
+            self._discard(part, read)
+        return chunk
+
+    def _recognise(self, part: Slice, rest: Rest) -> None:
+        done, keys = set(unpacked(rest.done)), part.keys
+        for index in range(self._first_unread, len(self._positions)):
+            sample = fingerprint(keys[self._positions[index]])
+            if sample in done:
+                self._done.add(index)
+            elif sample in rest.used_tokens:
+                self.used_tokens[index] = rest.used_tokens[sample]
+
+    def _discard(self, part: Slice, indices: list[int]) -> None:
+        if self._discards:
+            self._discards.add(part, map(self._positions.__getitem__, indices))
+
+
+class _Spill:
+    """Samples in a file with no name, so that a crash leaves nothing. Each is checked when it is read."""
+
+    def __init__(self, folder: str | None, first_index: int) -> None:
+        self._folder, self._first_index = folder or tempfile.gettempdir(), first_index
+        # A record is a pickled sample. An index that was left out has an empty one.
+        self._offsets, self._checksums = array("Q", [0]), array("I")
+        try:
+            self._file = tempfile.TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
+        except OSError as error:
+            raise self._failure(str(error)) from error
+
+    def add(self, samples: list[Sample]) -> None:
+        records: list[bytes] = []
+        for sample in samples:
+            records += [b""] * (sample[0] - self._first_index - len(self._checksums) - len(records))
+            records.append(pickle.dumps(sample))
+        unwritten = memoryview(b"".join(records))
+        try:
+            while unwritten:
+                unwritten = unwritten[self._file.write(unwritten) :]
+        except OSError as error:
+            raise self._failure(str(error)) from error
+        for record in records:
+            self._offsets.append(self._offsets[-1] + len(record))
+            self._checksums.append(zlib.crc32(record))
+
+    def read(self, index: int) -> Sample | None:
+        if (number := index - self._first_index) < 0:
+            return None
+        start, end = self._offsets[number : number + 2]
+        record = os.pread(self._file.fileno(), end - start, start)
+        if zlib.crc32(record) != self._checksums[number]:
+            raise self._failure("a sample has changed there")
+        sample: Sample = pickle.loads(record)
+        return sample
+
+    def close(self) -> None:
+        # A loader process may have inherited the file, and would keep its room.
+        self._file.truncate(0)
+        self._file.close()
+
+    def _failure(self, cause: str) -> Unreadable:
+        return Unreadable(
+            f"this rank cannot keep the rest of its epoch in {self._folder} while others go on to the next "
+            f"({cause}); give Stream a spill_dir= on a sound disk with room, and resume from a checkpoint"
+        )

@@ -1,0 +1,113 @@
+"""Where each rank of a stream stands, and how that is saved."""
+
+import json
+import zlib
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from reshuffle import StateMismatch
+
+VERSION = 1
+# An index beyond the end of any share.
+END = 2**32 - 1
+
+
+@dataclass(frozen=True)
+class Position:
+    """What one rank has still to use. An index counts in the rank's share of an epoch."""
+
+    epoch: int = 0
+    index: int = 0
+    """With `epoch`, the first sample that has not been drawn."""
+    owed: dict[int, list[int]] = field(default_factory=dict)
+    """By epoch, the samples that were drawn and lay in a stage's buffer. Both are in order."""
+    used_tokens: dict[int, dict[int, int]] = field(default_factory=dict)
+    """By epoch and index, how much of an owed sample is done with."""
+    members: dict[int, int] = field(default_factory=dict)
+    """By epoch, the `digest` of the membership that those indices belong to."""
+    batches: int = 0
+    skipped: int = 0
+
+    @property
+    def first_epoch(self) -> int:
+        return min(self.owed, default=self.epoch)
+
+    def first_needed(self, epoch: int) -> int:
+        return self.owed[epoch][0] if epoch in self.owed else self.first_undrawn(epoch)
+
+    def first_undrawn(self, epoch: int) -> int:
+        return END if epoch < self.epoch else self.index if epoch == self.epoch else 0
+
+
+@dataclass(frozen=True)
+class Rest:
+    """What is left of an epoch that other machines or ranks began."""
+
+    checkpoint: str | None = None
+    done: str = ""
+    """The packed fingerprints of samples that the checkpoint leaves, but that were trained on."""
+    used_tokens: dict[int, int] = field(default_factory=dict)
+    """By fingerprint, how much of a sample is done with."""
+
+
+# By epoch: an index, and the packed fingerprints of the samples that a rank has drawn from there on.
+Drawn = dict[int, tuple[int, str]]
+
+
+@dataclass(frozen=True)
+class State:
+    job: str
+    layout: list[tuple[str, int]]
+    """Each worker and its number of ranks, sorted."""
+    positions: dict[str, Position]
+    """By `rank_name`. It has all ranks only after a gather."""
+    rests: dict[int, Rest]
+    drawn: dict[str, Drawn | None] = field(default_factory=dict)
+    """What an elastic resume needs of each rank."""
+    uncommitted: int = 0
+    """If the program never committed, the batches handed out. The position is then after those."""
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.positions) == sum(ranks for _, ranks in self.layout)
+
+    @property
+    def open_epochs(self) -> range:
+        """From the first that any rank needs to the last that any has begun."""
+        positions = self.positions.values()
+        return range(min(it.first_epoch for it in positions), max(it.epoch for it in positions) + 1)
+
+    def as_dict(self) -> dict[str, Any]:
+        """It is one text, since torch.distributed.checkpoint may take each field from another rank."""
+        return {"stream_version": VERSION, "stream": json.dumps(self, default=vars, separators=(",", ":"))}
+
+    @classmethod
+    def parse(cls, saved: Mapping[str, Any]) -> "State":
+        if "stream" not in saved:
+            raise StateMismatch("this is not a Stream's state; load it into the kind of object that saved it")
+        if (version := saved.get("stream_version")) != VERSION:
+            raise StateMismatch(
+                f"the stream's state has version {version}, and this reshuffle reads only version {VERSION}; "
+                "install the reshuffle that saved it"
+            )
+        try:
+            fields = json.loads(saved["stream"], object_hook=_with_numbers_as_keys)
+            fields["layout"] = [(worker, ranks) for worker, ranks in fields["layout"]]
+            fields["positions"] = {rank: Position(**it) for rank, it in fields["positions"].items()}
+            fields["rests"] = {epoch: Rest(**it) for epoch, it in fields["rests"].items()}
+            return cls(**fields)
+        except (KeyError, TypeError, ValueError) as error:
+            raise StateMismatch(f"the stream's state is damaged ({error!r}); load an earlier one") from error
+
+
+def rank_name(worker: str, local_rank: int) -> str:
+    return f"{worker}/{local_rank}"
+
+
+def digest(members: Iterable[str]) -> int:
+    return zlib.crc32(",".join(sorted(members)).encode())
+
+
+def _with_numbers_as_keys(fields: dict[str, Any]) -> dict[Any, Any]:
+    return {int(name) if name.isdigit() else name: value for name, value in fields.items()}

@@ -1,0 +1,295 @@
+"""Batches without end, with a position that the training loop commits."""
+
+import operator
+import os
+import time
+import uuid
+import warnings
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import closing
+from dataclasses import replace
+from typing import Any, Literal
+
+from reshuffle import Error, PositionUnknown, StateMismatch, StreamMark, Worker
+from reshuffle._stream_mark import OUT_OF_ORDER
+from reshuffle.torch._base import has_process_group
+from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._state import check_job
+from reshuffle.torch._stream.board import Board
+from reshuffle.torch._stream.elastic import Fingerprints, rests_of
+from reshuffle.torch._stream.epochs import Epochs, Start
+from reshuffle.torch._stream.laggards import Meetings
+from reshuffle.torch._stream.ledger import TO_COMMIT, Ledger
+from reshuffle.torch._stream.source import Source, Transforms
+from reshuffle.torch._stream.state import Drawn, Position, Rest, State, rank_name
+
+
+class Stream:
+    """This rank's samples, epoch after epoch without end, made into batches by stages.
+
+    Ranks may use samples at different rates, and so be in neighbouring epochs. Each sample comes once an
+    epoch, whatever the dataset's `tail`. Every iterator begins at the last `commit`. If a process group
+    exists, making a stream is a collective call.
+
+    Args:
+        dataset: Do not call its `set_epoch`, or give it to a DataLoader too.
+        stages: Such as `reshuffle.pack` or `reshuffle.bucket`. One of your own maps an iterator of
+            `(item, mark)` pairs to another: a filter drops pairs, and a merger keeps the last mark.
+        num_workers: How many processes run the dataset's transform. The batches do not depend on it.
+        laggards: What happens to a rank that falls a whole epoch behind. "raise" raises `FellBehind`.
+            "skip" leaves out the rest of its epoch; every rank must then take equally many batches.
+        spill_dir: Where a rank keeps the rest of its epoch once another has begun the next. By default it is
+            the folder for temporary files.
+    """
+
+    _gathered: State | None
+    _epochs: Epochs | None
+    _meetings: Meetings | None
+
+    def __init__(
+        self,
+        dataset: Dataset[Any],
+        *stages: Callable[[Iterator[tuple[Any, Any]]], Iterable[tuple[Any, Any]]],
+        num_workers: int = 0,
+        # Lets ranks whose rates differ for good train on. Off, since the slow ones then lose samples. Turn it
+        # on if machines have unequal ranks or batches. See journal/ranks-in-neighbouring-epochs.md.
+        laggards: Literal["raise", "skip"] = "raise",
+        spill_dir: str | os.PathLike[str] | None = None,
+    ) -> None:
+        _check_arguments(dataset, stages, num_workers, laggards, spill_dir)
+        self.dataset = dataset
+        self._stages, self._num_workers, self._skips = stages, num_workers, laggards == "skip"
+        self._spill_dir = None if spill_dir is None else os.path.abspath(spill_dir)
+        dataset._learn_ranks(None)
+        self._lacked_group = dataset._needs_group
+        self._job, self._worker = dataset._await_job(), dataset._await(Worker.name)
+        self._rank = rank_name(self._worker, dataset._ranks.local_rank)
+        names = dataset._from_all_ranks(uuid.uuid4().hex) or [""]
+        self._name, self._group_size, self._boards = names[0], len(names), 0
+        self._ledger = Ledger(Position(), is_told=False)
+        self._begin_at(Position(), {}, {})
+        most_ranks = max(dataset._ranks.per_worker)
+        if self._job.corpus_samples < len(self._layout()) * most_ranks:
+            raise Error(f"the corpus has {self._job.corpus_samples} samples, too few to give each rank one")
+
+    def __iter__(self) -> Iterator[Any]:
+        return (batch for batch, _ in self.marked())
+
+    def marked(self) -> Iterator[tuple[Any, StreamMark]]:
+        """The batches as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
+        epochs, start = self._open(), self._ledger.position
+        source = Source(epochs, start)
+        self._ledger.begin(source)
+        transforms = Transforms(
+            self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
+        )
+        with closing(source.pairs(transforms)) as samples:
+            pairs: Iterator[Any] = samples
+            for stage in self._stages:
+                pairs = iter(stage(pairs))
+            yield from self._batches(epochs, source, pairs)
+
+    def commit(self, at: int | StreamMark, *, ahead: bool = False) -> None:
+        """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
+
+        Args:
+            at: How many of the latest iterator's batches are done. Count from 1, also after a resume. 0 says
+                that nothing new is. Or a mark from `marked`.
+            ahead: Allows a count below what has been handed out, as behind a prefetcher.
+        """
+        if isinstance(at, StreamMark) or operator.index(at):
+            mark = at if isinstance(at, StreamMark) else self._ledger.mark_of(int(at), ahead=ahead)
+            if self._ledger.commit(mark):
+                self._gathered = None
+        if not self._ledger.is_told:
+            self._ledger.is_told, self._gathered = True, None
+
+    def gather(self) -> None:
+        """Makes any rank's state serve for all, until the next commit. A collective call."""
+        own = self._own_state()
+        if not (everyone := self.dataset._from_all_ranks((own.positions, own.uncommitted))):
+            return
+        positions = {rank: it for of_rank, _ in everyone for rank, it in of_rank.items()}
+        state = self._completed(replace(own, positions=positions, uncommitted=max(it for _, it in everyone)))
+        drawn = self.dataset._from_all_ranks(state.drawn) if self.dataset._elastic else None
+        self._gathered = replace(state, drawn={rank: it for each in drawn or () for rank, it in each.items()})
+
+    def state_dict(self) -> dict[str, Any]:
+        """The position after the last commit, with what then lay in a stage. It never raises or waits.
+
+        It serves only this rank, unless `gather` has been called since.
+        """
+        if not (state := self._gathered):
+            state = self._own_state()
+            state = self._completed(state) if state.is_complete else state
+        if state.uncommitted:
+            warnings.warn(
+                "nothing has said which batches were trained on, so loading this state will raise "
+                f"PositionUnknown. To fix it, {TO_COMMIT}",
+                stacklevel=2,
+            )
+        return state.as_dict()
+
+    def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
+        """Makes the next iterator go on from there. Call it on every rank.
+
+        With `Dataset(elastic=True)`, a gathered state also resumes on other machines or ranks.
+
+        Args:
+            untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
+                out was trained on.
+        """
+        saved = State.parse(state)
+        self._job = self.dataset._await_job()
+        check_job({"job": saved.job}, self._job.id)
+        if saved.uncommitted and untrained != 0:
+            raise PositionUnknown(
+                f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
+                f"which were trained on. To fix it, {TO_COMMIT}. To go on after all of them, pass untrained=0"
+            )
+        if saved.layout != (layout := self._layout()):
+            if not self.dataset._elastic:
+                raise StateMismatch(
+                    f"the state was saved with these ranks on each worker: {dict(saved.layout)}, not "
+                    f"{dict(layout)}; resume on the same, or make the dataset with elastic=True"
+                )
+            first = saved.open_epochs.start
+            self._begin_at(Position(first), {at: it for at, it in rests_of(saved).items() if at >= first}, {})
+        elif self._rank in saved.positions:
+            self._begin_at(saved.positions[self._rank], saved.rests, saved.drawn.get(self._rank))
+            self._gathered = replace(saved, uncommitted=0)
+        else:
+            raise PositionUnknown(
+                f"this state has the position of rank {min(saved.positions)} but not of rank {self._rank}. "
+                "Load each rank's own state, or call stream.gather() on all ranks before state_dict()"
+            )
+
+    @property
+    def epoch(self) -> int:
+        """The epoch that this rank reads. Ranks may differ, so end a loop by its count of steps."""
+        return (self._ledger.source or self._ledger.position).epoch
+
+    @property
+    def skipped(self) -> int:
+        """How many samples this rank has left out under `laggards="skip"`."""
+        return (self._ledger.source or self._ledger.position).skipped
+
+    def close(self) -> None:
+        """Ends this rank's part in the stream, and frees what it has set aside. The state stays."""
+        if self._epochs:
+            self._epochs.stop()
+        self._epochs = self._ledger.source = None
+
+    def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
+        self._ledger = Ledger(position, is_told=self._ledger.is_told)
+        self._rests = rests
+        self._fingerprints = Fingerprints(position, drawn) if self.dataset._elastic else None
+        self._gathered = None
+        self._epochs = None
+        self._meetings = None
+
+    def _open(self) -> Epochs:
+        if self._epochs:
+            return self._epochs
+        dataset, board, members = self.dataset, None, [worker for worker, _ in self._layout()]
+        if self._lacked_group and has_process_group():
+            raise Error("this Stream was made before init_process_group(); make it afterwards")
+        if self._group_size > 1:
+            self._boards += 1
+            board = Board(f"{self._name}/{self._boards}", self._group_size)
+            if self._skips:
+                self._meetings = Meetings(
+                    board, self._job.corpus_samples // self._group_size, dataset._timeout
+                )
+        is_named = dataset._elastic and bool(dataset._ranks.by_worker or members == [self._worker])
+        start = Start(
+            self._rank, self._ledger.position, self._rests, self._fingerprints, members if is_named else None
+        )
+        self._epochs = Epochs(dataset, start, board, self._spill_dir, skips=self._skips)
+        return self._epochs
+
+    def _batches(
+        self, epochs: Epochs, source: Source, pairs: Iterator[Any]
+    ) -> Generator[tuple[Any, StreamMark], None, None]:
+        pace, meetings, mark = epochs.pace, self._meetings, None
+        if meetings:
+            epochs.await_start()
+            meetings.tell(pace.batches, source.epoch)
+        while source is self._ledger.source:
+            pace.idle_since = None
+            try:
+                epochs.check()
+                if meetings:
+                    source.skip_to(meetings.leading_epoch(pace.batches) - 1)
+                batch, mark = _checked_pair(next(pairs, None), mark)
+            finally:
+                pace.idle_since = time.monotonic()
+            pace.batches += 1
+            if meetings:
+                _check_none_ahead(source, mark)
+                meetings.tell(pace.batches, source.epoch)
+            mark = mark._leaving(pace.batches, source.skipped, source.skipped_to)
+            self._ledger.hand_out(source, mark)
+            if not self._ledger.is_told:
+                self._gathered = None
+            yield batch, mark
+        raise Error(
+            "this iterator has been overtaken by a later one, by a load or by close(); make a new one"
+        )
+
+    def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
+        ranks = self.dataset._ranks
+        return sorted(
+            (ranks.by_worker or dict.fromkeys(members or self._job.members, ranks.local_ranks)).items()
+        )
+
+    def _own_state(self) -> State:
+        position, uncommitted = self._ledger.to_save()
+        layout = self._layout(self._epochs.members if self._epochs else None)
+        return State(self._job.id, layout, {self._rank: position}, self._rests, uncommitted=uncommitted)
+
+    def _completed(self, state: State) -> State:
+        """Adds what an elastic resume needs of this rank, to a state that has every rank's position."""
+        rests = {epoch: it for epoch, it in state.rests.items() if epoch >= state.open_epochs.start}
+        drawn = {}
+        if self._fingerprints and self._worker in dict(state.layout):
+            drawn[self._rank] = self._fingerprints.drawn(state, self._worker, self.dataset._ranks.local_rank)
+        return replace(state, rests=rests, drawn=drawn)
+
+
+def _check_arguments(
+    dataset: object, stages: Iterable[object], num_workers: int, laggards: str, spill_dir: Any
+) -> None:
+    if not isinstance(dataset, Dataset) or type(dataset).__getitem__ is not Dataset.__getitem__:
+        raise TypeError(
+            "Stream takes a reshuffle.torch.Dataset itself, with no wrapper or __getitem__ of your own; "
+            "make its items with transform="
+        )
+    if not all(map(callable, stages)):
+        raise TypeError("each argument after the dataset must be a stage, such as reshuffle.pack(2048, 8)")
+    if operator.index(num_workers) < 0:
+        raise ValueError(f"num_workers cannot be {num_workers}")
+    if laggards not in ("raise", "skip"):
+        raise ValueError(f'laggards is "raise" or "skip", not {laggards!r}')
+    if spill_dir is not None and not (os.path.isdir(spill_dir) and os.access(spill_dir, os.W_OK)):
+        raise ValueError(f"spill_dir must be a folder that this process may write to, and {spill_dir} is not")
+
+
+def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:
+    if pair is None:
+        raise Error("a stage has ended, but a stream is endless; leave the training loop with `break`")
+    if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], StreamMark)):
+        raise TypeError(
+            "a stage must yield (item, mark) pairs; put a wrapper of bare items into one_for_one()"
+        )
+    if not pair[1]._follows(last):
+        raise Error(OUT_OF_ORDER)
+    return pair[0], pair[1]
+
+
+def _check_none_ahead(source: Source, mark: StreamMark) -> None:
+    if source.drawn != mark._drawn:
+        raise Error(
+            'a stage reads ahead, so under laggards="skip" its timing would decide which samples are left '
+            "out; put the prefetcher around stream.marked() instead"
+        )

@@ -1,0 +1,253 @@
+"""A `Stream` on Gloo ranks that use samples at different rates."""
+
+import json
+import random
+import time
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+from threading import Thread
+
+import pytest
+import torch.distributed as dist
+
+import reshuffle
+from cluster import wait_until
+from reshuffle import _progress
+from reshuffle.torch._stream import laggards
+from streams import BUCKET, PACK, PLACES, flat, open_stream, slice_keys, tokens_of, train, write_documents
+from test_dataset import run_group
+from wrappers import ahead
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    return write_documents(tmp_path / "corpus")
+
+
+def record(program, folder, rank, socket):
+    (folder / f"{rank}.json").write_text(json.dumps(program(rank, socket)))
+
+
+def on_ranks(cluster, workers, program):
+    """What `program(rank, socket)` returns on one rank for each of these workers."""
+    folder = cluster.run.parent / f"group{len(list(cluster.run.parent.glob('group*')))}"
+    folder.mkdir()
+    run_group(folder, partial(record, program, folder), list(map(cluster.socket, workers)))
+    return [json.loads((folder / f"{rank}.json").read_text()) for rank in range(len(workers))]
+
+
+def shares(cluster, workers, epochs):
+    """Each rank's keys in each epoch."""
+    slices = {it: [slice_keys(cluster, it, epoch) for epoch in range(epochs)] for it in set(workers)}
+    return [
+        [keys[workers[:rank].count(worker) :: workers.count(worker)] for keys in slices[worker]]
+        for rank, worker in enumerate(workers)
+    ]
+
+
+def assert_packed_in_order(cluster, corpus, workers, tokens_by_rank, epochs):
+    for tokens, own in zip(tokens_by_rank, shares(cluster, workers, epochs), strict=True):
+        assert tokens == flat(corpus[key] for key in flat(own))[: len(tokens)]
+
+
+def resume_from_many_steps(rank, socket):
+    for stage, tail in [(BUCKET, "pad"), (PACK, "drop")]:
+        stream, epochs = open_stream(socket, stage, tail=tail), []
+        batches, states = train(stream, 34, after_step=lambda _: epochs.append(stream.epoch))  # noqa: B023
+        own_states = train(open_stream(socket, stage, num_workers=rank % 2), 34, gathers=False)[1]
+        dist.broadcast_object_list(states)
+        for step in range(1, 24):
+            state = (states if step % 2 else own_states)[step - 1]
+            assert train(open_stream(socket, stage, state=state), 4)[0] == batches[step : step + 4]
+    dist.broadcast_object_list(own_states)
+    if rank:
+        with pytest.raises(reshuffle.PositionUnknown, match="gather"):
+            stream.load_state_dict(own_states[0])
+    return flat(batches), epochs
+
+
+def test_ranks_in_neighbouring_epochs_use_each_sample_once_and_resume_exactly(up, corpus):
+    cluster, workers = up(2), ["w0", "w0", "w1", "w1"]
+    tokens, epochs = zip(*on_ranks(cluster, workers, resume_from_many_steps), strict=True)
+    assert_packed_in_order(cluster, corpus, workers, tokens, 5)
+    assert any(len(set(at_step)) > 1 for at_step in zip(*epochs, strict=True))
+
+
+def train_through_faults(folder, rank, socket):
+    """Rank 1 is faster for good, so under some schemes the other falls behind before step 90."""
+    runs = [], []
+    for tokens in runs:
+        stream = open_stream(socket, reshuffle.pack(32 + 5 * rank, 2), tail="uneven")
+        with suppress(reshuffle.FellBehind):
+            for step, batch in enumerate(islice(stream, 90), 1):
+                dist.barrier()
+                tokens += tokens_of(batch)
+                (folder / f"step-{step}").touch()
+                time.sleep(0.005)
+    under_faults, undisturbed = runs
+    assert under_faults == undisturbed
+    return under_faults
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "--scheme ring --transport relay",
+        "--scheme structured --transport multicast",
+        "--scheme lookahead --transport peers",
+        "--scheme uncoded --spare 0",
+    ],
+)
+def test_a_stream_is_the_same_while_nodes_are_killed(up, corpus, tmp_path, flags):
+    cluster, killed = up(2, *flags.split()), []
+    victims = ["w0", *cluster.named("master"), *cluster.named("sender"), "w1", "w0"]
+
+    def kill_each():
+        for step, name in zip([16, 34, 45, 55, 70], victims, strict=True):
+            wait_until((tmp_path / f"step-{step}").exists, f"step {step}")
+            cluster.kill(name)
+            time.sleep(0.3)
+            cluster.restart(name)
+            killed.append(name)
+
+    (killer := Thread(target=kill_each)).start()
+    tokens = on_ranks(cluster, cluster.workers, partial(train_through_faults, tmp_path))
+    killer.join()
+    assert killed == victims
+    assert_packed_in_order(cluster, corpus, cluster.workers, tokens, 7)
+
+
+def fall_behind(rank, socket):
+    stream, tokens = open_stream(socket, PACK), []
+    with pytest.raises(reshuffle.FellBehind, match=r'rank w1/0 has fallen .* laggards="skip"'):  # noqa: PT012
+        for batch in islice(stream, 200):
+            dist.barrier()
+            tokens += tokens_of(batch)
+
+    # Here the counts of batches say nothing about who is behind.
+    laggards.IDLE_S = 0.5
+    batches = iter(open_stream(socket, PACK))
+    next(batches)
+    if rank < 2:
+        with pytest.raises(reshuffle.FellBehind):
+            list(islice(batches, 200))
+    dist.barrier()
+    if rank == 2:
+        with pytest.raises(reshuffle.FellBehind):
+            next(batches)
+    return tokens
+
+
+def test_a_rank_that_falls_an_epoch_behind_raises_on_all_ranks_at_one_step(up, corpus):
+    cluster, workers = up(2), ["w0", "w0", "w1"]
+    tokens = on_ranks(cluster, workers, fall_behind)
+    assert len(set(map(len, tokens))) == 1
+    assert_packed_in_order(cluster, corpus, workers, tokens, 5)
+
+
+def skip_under_other_timings(rank, socket):
+    open_skipping = partial(open_stream, socket, laggards="skip")
+    for stage, laggards.SAMPLES_PER_BATCH_APART in [(BUCKET, 16), (PACK, 16), (PACK, 4096)]:
+        stream = open_skipping(stage)
+        batches, states = train(stream, 70)
+        for slow_rank in (0, 2):
+            again = open_skipping(stage, num_workers=slow_rank // 2)
+            for step, batch in enumerate(list(islice(ahead(4)(jittered(again, rank == slow_rank)), 70))):
+                assert tokens_of(batch) == batches[step]
+        for step in range(20, 50, 4):
+            resumed = open_skipping(stage, state=states[step - 1])
+            assert train(resumed, 8) == (batches[step : step + 8], states[step : step + 8])
+    return flat(batches), stream.skipped
+
+
+def jittered(batches, is_slow):
+    for batch in batches:
+        time.sleep(random.random() * 0.004 * is_slow)
+        yield batch
+
+
+def test_skipped_samples_are_counted_and_the_same_whatever_the_timing(up, corpus):
+    cluster, workers = up(2), ["w0", "w0", "w1"]
+    results = on_ranks(cluster, workers, skip_under_other_timings)
+    assert [bool(skipped) for _, skipped in results] == [False, False, True]
+    for (tokens, skipped), own in zip(results, shares(cluster, workers, 9), strict=True):
+        used, left_out = [f"{it // PLACES}.doc" for it in tokens if it % PLACES == 0], 0
+        assert tokens == flat(corpus[key] for key in used)[: len(tokens)]
+        for keys in own:
+            common = next((at for at, key in enumerate(keys) if used[at : at + 1] != [key]), len(keys))
+            used = used[common:]
+            left_out += len(keys) - common if used else 0
+        assert (used, left_out) == ([], skipped)
+
+
+def go_on_elastically(states, steps, rank, socket):
+    results = []
+    for stage, state in zip([PACK, BUCKET], states, strict=True):
+        if state and len(json.loads(state["stream"])["positions"]) != dist.get_world_size():
+            with pytest.raises(reshuffle.StateMismatch, match="elastic=True"):
+                open_stream(socket, stage, state=state)
+        count = steps if stage is PACK else steps * 2 // 3
+        first, (*_, state) = train(open_stream(socket, stage, state=state, elastic=True), 1)
+        rest, (*_, state) = train(open_stream(socket, stage, state=state, elastic=True), max(count - 1, 1))
+        results.append((flat(first + rest), state))
+    return results
+
+
+def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus):
+    cluster, states, used = up(2), [None, None], [Counter(), Counter()]
+    for change, workers, steps in [
+        (None, ["w0", "w0", "w1", "w1"], 10),
+        ("remove", ["w0", "w0"], 2),
+        ("add", ["w0", "w1", "w1"], 14),
+    ]:
+        if change:
+            cluster.command("members", change, "w1")
+        for results in on_ranks(cluster, workers, partial(go_on_elastically, states, steps)):
+            states = [state for _, state in results]
+            for counts, (tokens, _) in zip(used, results, strict=True):
+                counts.update(tokens)
+    cluster.command("members", "remove", "w1")
+    wait_until(lambda: cluster.connect("w0").job().members == ["w0"], "w0 knows that it is alone")
+    for counts, state in zip(used, states, strict=True):
+        stream = open_stream(cluster.socket("w0"), reshuffle.pack(1, 1), state=state, elastic=True)
+        for batch in stream:
+            if stream.epoch == 5:
+                break
+            counts.update(tokens_of(batch))
+        assert counts == dict.fromkeys(flat(corpus.values()), 5)
+
+
+def lose_the_spill_folder(folder, rank, socket):
+    (own := folder / f"spill{rank}").mkdir()
+    stream = open_stream(socket, PACK, spill_dir=own)
+    own.rmdir()
+    batches = iter(stream)
+    next(batches)
+    for turn in range(2):
+        if turn == rank:
+            with pytest.raises(reshuffle.Error, match=r"cannot keep the rest of its epoch in .*spill1"):
+                list(islice(batches, 100))
+        dist.barrier()
+
+
+def test_a_rank_that_cannot_set_its_rest_aside_tells_those_who_wait(up, tmp_path):
+    on_ranks(up(2), ["w0", "w1"], partial(lose_the_spill_folder, tmp_path))
+
+
+def test_a_loop_that_waits_for_ranks_with_batches_left_is_told_why(up, monkeypatch, caplog):
+    monkeypatch.setattr(_progress, "EXPLAIN_AFTER_S", 0)
+    cluster = up(2)
+    with pytest.raises(reshuffle.Timeout) as before_any_epoch:
+        cluster.connect("w0").epoch(0, timeout=0.1)
+    assert "Stream" not in f"{before_any_epoch.value}{caplog.text}"
+    cluster.epoch(0)
+
+    def timeout():
+        with pytest.raises(reshuffle.Timeout) as raised:
+            cluster.connect("w0").epoch(1, timeout=0.5)
+        return "w1 to ask" in str(raised.value) and str(raised.value)
+
+    assert "ran out of batches" in wait_until(timeout, "the wait is for w1")
+    assert caplog.text.count("reshuffle.torch.Stream") == 1
