@@ -11,7 +11,7 @@ use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 use crate::{
     CorpusError,
-    file_kind::{Record, file_name},
+    file_kind::{Sidecar, file_name},
     key::printable,
 };
 
@@ -86,20 +86,25 @@ impl Filter {
             self.matches(path);
             return !self.patterns.is_empty() && self.unmatched().next().is_none();
         }
-        let is_named = |record: Record| {
+        let is_named = |record: Sidecar| {
             let name = record.name().map_or(file_name(path), str::as_bytes);
             self.patterns
                 .iter()
                 .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
         };
-        self.matches(path) && Record::at_or_under(path).is_none_or(is_named)
+        self.matches(path) && Sidecar::at_or_under(path).is_none_or(is_named)
+    }
+
+    /// Whether a glob matches this very file or folder, and not just one that holds it.
+    pub fn matches_itself(&self, path: &[u8]) -> bool {
+        self.patterns.iter().any(|pattern| pattern.matches_itself(path))
     }
 
     /// Whether a glob matches this very file or folder, and spells out how its name starts. As in a shell, `*` does
     /// not reach what is hidden.
     pub fn names(&self, path: &[u8]) -> bool {
         let mut spelled = self.patterns.iter().filter(|pattern| !pattern.name().starts_with(['*', '?']));
-        spelled.any(|pattern| pattern.globs.matches(OsStr::from_bytes(path)).contains(&0))
+        spelled.any(|pattern| pattern.matches_itself(path))
     }
 
     /// The globs that have matched no path so far. A mistyped one would let the wrong samples in.
@@ -112,6 +117,10 @@ impl Filter {
 }
 
 impl Pattern {
+    fn matches_itself(&self, path: &[u8]) -> bool {
+        self.globs.matches(OsStr::from_bytes(path)).contains(&0)
+    }
+
     /// What follows its last slash.
     fn name(&self) -> &str {
         self.pattern.trim_end_matches('/').rsplit('/').next().unwrap_or_default()
