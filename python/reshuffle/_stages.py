@@ -4,6 +4,7 @@ Each holds samples back, and lists them in its marks. A resumed stream draws tho
 stage's next batch depends only on what it holds, the batches are the same as without the resume.
 """
 
+import math
 import operator
 from bisect import bisect_left, insort
 from collections import OrderedDict
@@ -137,29 +138,56 @@ class _Bucket(_HoldingStage):
             yield waiting.take_batch(mark)
 
 
+@dataclass(slots=True)
+class _Stay:
+    """One item's time in the buffer."""
+
+    draws: range
+    left_in_batch: float = math.inf
+
+
+@dataclass(frozen=True, eq=False)
+class _Waiting:
+    """The draws that were in the buffer after a batch. They are listed only if its mark is saved."""
+
+    stays: list[_Stay]
+    count: int
+    batch: int
+
+    def __iter__(self) -> Iterator[range]:
+        return (it.draws for it in self.stays[: self.count] if it.left_in_batch > self.batch)
+
+
 class _Buffer:
     """The items that wait in `bucket`, each known by its first draw."""
 
     def __init__(self, budget: float) -> None:
-        self._budget = budget
+        self._budget, self._batches = budget, 0
         self._by_length: list[tuple[float, int]] = []
-        self._by_age: OrderedDict[int, tuple[float, Any]] = OrderedDict()
-        self._draws: dict[int, range] = {}
+        self._by_age: OrderedDict[int, tuple[float, Any, _Stay]] = OrderedDict()
+        # Marks share this list, so it only grows, until a shorter one takes its place.
+        self._stays: list[_Stay] = []
 
     def __len__(self) -> int:
         return len(self._by_length)
 
     def add(self, item: Any, length: float, draws: range) -> None:
         insort(self._by_length, (length, draws.start))
-        self._by_age[draws.start], self._draws[draws.start] = (length, item), draws
+        self._stays.append(stay := _Stay(draws))
+        self._by_age[draws.start] = length, item, stay
 
     def take_batch(self, latest: StreamMark) -> tuple[list[Any], StreamMark]:
         chosen, batch = self._around_the_oldest(), []
+        self._batches += 1
         for _, number in self._by_length[chosen]:
-            batch.append(self._by_age.pop(number)[1])
-            del self._draws[number]
+            _, item, stay = self._by_age.pop(number)
+            stay.left_in_batch = self._batches
+            batch.append(item)
         del self._by_length[chosen]
-        return batch, StreamMark(latest._issuer, latest._drawn, latest._key, 0, tuple(self._draws.values()))
+        if len(self._stays) > 2 * len(self):
+            self._stays = [it for it in self._stays if it.left_in_batch > self._batches]
+        owed = _Waiting(self._stays, len(self._stays), self._batches)
+        return batch, StreamMark(latest._issuer, latest._drawn, latest._key, 0, owed)
 
     def _around_the_oldest(self) -> slice:
         """Grows a run from the oldest item, by whichever neighbour adds less padding, while it fits."""

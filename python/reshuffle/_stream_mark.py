@@ -1,5 +1,6 @@
 """The mark that travels with each item of a `Stream`. Imports no framework."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 
@@ -14,7 +15,7 @@ class StreamMark:
     _key: str
     _resumed_tokens: int = field(default=0, repr=False)
     # The draws that `pack` or `bucket` holds back. None before such a stage.
-    _owed: tuple[range, ...] | None = field(default=None, repr=False)
+    _owed: Iterable[range] | None = field(default=None, repr=False)
     # How many tokens of the last sample `pack` has used, if it owes the others.
     _used_tokens: int = 0
     # The stream sets these as a batch leaves it: its number, the samples that were skipped before it, and the
@@ -31,7 +32,7 @@ class StreamMark:
         return other is None or self._progress() > other._progress()
 
     def _progress(self) -> tuple[int, bool, int]:
-        return self._drawn, not self._owed, self._used_tokens
+        return self._drawn, not self._used_tokens, self._used_tokens
 
 
 OUT_OF_ORDER = (
