@@ -221,7 +221,9 @@ def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus):
 
 def lose_the_spill_folder(folder, rank, socket):
     (own := folder / f"spill{rank}").mkdir()
-    stream = open_stream(socket, PACK, spill_dir=own)
+    with pytest.raises(reshuffle.Error, match="for each local rank"):
+        open_stream(socket, local=(0, 2))
+    stream = open_stream(socket, PACK, spill_dir=own, local=(0, 1))
     own.rmdir()
     batches = iter(stream)
     next(batches)

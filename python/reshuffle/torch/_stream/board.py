@@ -6,13 +6,19 @@ A collective call would not do: the rank that has to hear may be inside another 
 import json
 import logging
 import time
+import uuid
 import weakref
+from collections import Counter
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
+from reshuffle.torch._base import has_process_group
+from reshuffle.torch._ranks import Ranks
+
+T = TypeVar("T")
 
 log = logging.getLogger("reshuffle")
 
@@ -20,6 +26,37 @@ log = logging.getLogger("reshuffle")
 LOOK_EVERY_S = 0.01
 LOOKS_PER_S = 5000
 WARN_EVERY_S = 30.0
+
+
+class Group:
+    """The ranks that read one stream. It is empty if there is no process group. Making one is collective."""
+
+    def __init__(self, group: "dist.ProcessGroup | None", worker: str, ranks: Ranks) -> None:
+        self._group, self._boards = group, 0
+        self.size = dist.get_world_size(group) if has_process_group() else 0
+        everyone = self.from_all((uuid.uuid4().hex, worker, ranks.local_rank, ranks.local_ranks))
+        self._name = everyone[0][0] if everyone else ""
+        self.by_worker = Counter(it[1] for it in everyone)
+        places = {it[1:3] for it in everyone}
+        if len(places) < self.size or any(self.by_worker[it[1]] != it[3] for it in everyone):
+            raise Error(
+                "a Stream needs one rank of its process group for each local rank of each worker; leave out "
+                "the dataset's local=, or give it the group= that divides the corpus"
+            )
+
+    def from_all(self, own: T) -> list[T]:
+        """Every rank's `own`, in a collective call."""
+        everyone = [own] * self.size
+        if everyone:
+            dist.all_gather_object(everyone, own, self._group)
+        return everyone
+
+    def new_board(self) -> "Board | None":
+        """None if there are no other ranks. Each must call it equally often."""
+        if not self.size and has_process_group():
+            raise Error("this Stream was made before init_process_group(); make it afterwards")
+        self._boards += 1
+        return Board(f"{self._name}/{self._boards}", self.size) if self.size > 1 else None
 
 
 class Board:

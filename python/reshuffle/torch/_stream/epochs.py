@@ -221,11 +221,13 @@ class Epochs:
     def _open(self, epoch: int) -> Share:
         dataset, start, ranks = self._dataset, self._start, self._dataset._ranks
         worker, rest = dataset._worker(), start.rests.get(epoch, Rest())
-        worker._explains_stalls = self._board is None
+        worker._explains_stalls = False
         watch = MembershipWatch(worker, ranks, is_named=start.members is not None)
 
         def on_wait(progress: Progress) -> None:
             self._waiting_for = f"epoch {epoch}, which waits for {progress.waiting_for}"
+            if not self._board and "to ask" in progress.waiting_for:
+                self._waiting_for += ". Only ranks in a process group can be in different epochs"
             self._check_stop()
             self._check_others(epoch)
             watch(progress)

@@ -12,10 +12,9 @@ from typing import Any, Literal
 
 from reshuffle import Error, PositionUnknown, StateMismatch, StreamMark, Worker
 from reshuffle._stream_mark import OUT_OF_ORDER
-from reshuffle.torch._base import has_process_group
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._state import check_job
-from reshuffle.torch._stream.board import Board
+from reshuffle.torch._stream.board import Group
 from reshuffle.torch._stream.elastic import Fingerprints, rests_of
 from reshuffle.torch._stream.epochs import Epochs, Start
 from reshuffle.torch._stream.laggards import Meetings
@@ -61,15 +60,13 @@ class Stream:
         self._stages, self._num_workers, self._skips = stages, num_workers, laggards == "skip"
         self._spill_dir = None if spill_dir is None else os.path.abspath(spill_dir)
         dataset._learn_ranks(None)
-        self._lacked_group = dataset._needs_group
         self._job, self._worker = dataset._await_job(), dataset._await(Worker.name)
         self._rank = rank_name(self._worker, dataset._ranks.local_rank)
-        names = dataset._from_all_ranks(uuid.uuid4().hex) or [""]
-        self._name, self._group_size, self._boards = names[0], len(names), 0
+        self._group = Group(dataset._group, self._worker, dataset._ranks)
         self._ledger = Ledger(Position(), is_told=False)
         self._begin_at(Position(), {}, {})
-        most_ranks = max(dataset._ranks.per_worker)
-        if self._job.corpus_samples < len(self._layout()) * most_ranks:
+        ranks = dict(self._layout()).values()
+        if self._job.corpus_samples < len(ranks) * max(ranks):
             raise Error(f"the corpus has {self._job.corpus_samples} samples, too few to give each rank one")
 
     def __iter__(self) -> Iterator[Any]:
@@ -107,11 +104,11 @@ class Stream:
     def gather(self) -> None:
         """Makes any rank's state serve for all, until the next commit. A collective call."""
         own = self._own_state()
-        if not (everyone := self.dataset._from_all_ranks((own.positions, own.uncommitted))):
+        if not (everyone := self._group.from_all((own.positions, own.uncommitted))):
             return
         positions = {rank: it for of_rank, _ in everyone for rank, it in of_rank.items()}
         state = self._completed(replace(own, positions=positions, uncommitted=max(it for _, it in everyone)))
-        drawn = self.dataset._from_all_ranks(state.drawn) if self.dataset._elastic else None
+        drawn = self._group.from_all(state.drawn) if self.dataset._elastic else None
         self._gathered = replace(state, drawn={rank: it for each in drawn or () for rank, it in each.items()})
 
     def state_dict(self) -> dict[str, Any]:
@@ -191,17 +188,10 @@ class Stream:
     def _open(self) -> Epochs:
         if self._epochs:
             return self._epochs
-        dataset, board, members = self.dataset, None, [worker for worker, _ in self._layout()]
-        if self._lacked_group and has_process_group():
-            raise Error("this Stream was made before init_process_group(); make it afterwards")
-        if self._group_size > 1:
-            self._boards += 1
-            board = Board(f"{self._name}/{self._boards}", self._group_size)
-            if self._skips:
-                self._meetings = Meetings(
-                    board, self._job.corpus_samples // self._group_size, dataset._timeout
-                )
-        is_named = dataset._elastic and bool(dataset._ranks.by_worker or members == [self._worker])
+        dataset, board, members = self.dataset, self._group.new_board(), list(dict(self._layout()))
+        if board and self._skips:
+            self._meetings = Meetings(board, self._job.corpus_samples // self._group.size, dataset._timeout)
+        is_named = dataset._elastic and bool(self._group.size or members == [self._worker])
         start = Start(
             self._rank, self._ledger.position, self._rests, self._fingerprints, members if is_named else None
         )
@@ -238,10 +228,9 @@ class Stream:
         )
 
     def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
-        ranks = self.dataset._ranks
-        return sorted(
-            (ranks.by_worker or dict.fromkeys(members or self._job.members, ranks.local_ranks)).items()
-        )
+        """With no process group, every member is taken to have as many ranks as this one."""
+        alike = dict.fromkeys(members or self._job.members, self.dataset._ranks.local_ranks)
+        return sorted((self._group.by_worker or alike).items())
 
     def _own_state(self) -> State:
         position, uncommitted = self._ledger.to_save()
