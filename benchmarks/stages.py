@@ -1,4 +1,4 @@
-"""Times `pack` and `bucket` on one core, with no worker. Each line has the best and the worst of five runs."""
+"""Times `pack` and `bucket` on one core, with no worker. Each line has the best and worst of five runs."""
 
 import time
 from collections.abc import Callable, Iterable

@@ -33,8 +33,12 @@ def decode(_key, sample):
     return np.frombuffer(sample, np.int32)
 
 
-def open_stream(socket, *stages, state=None, tail="drop", elastic=False, transform=decode, local=None, **options):
-    dataset = Dataset(socket, tail=tail, transform=transform, elastic=elastic, local=local, timeout=PATIENCE_S)
+def open_stream(
+    socket, *stages, state=None, tail="drop", elastic=False, transform=decode, local=None, **options
+):
+    dataset = Dataset(
+        socket, tail=tail, transform=transform, elastic=elastic, local=local, timeout=PATIENCE_S
+    )
     stream = Stream(dataset, *stages, **options)
     if state:
         stream.load_state_dict(json.loads(json.dumps(state)))

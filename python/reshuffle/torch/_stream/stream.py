@@ -3,7 +3,6 @@
 import operator
 import os
 import time
-import uuid
 import warnings
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import closing
