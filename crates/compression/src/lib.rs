@@ -41,7 +41,6 @@ pub fn compressor() -> String {
 /// The sample's compressed form, or `None` if it is better stored as it is.
 pub fn compress(key: &[u8], sample: &[u8]) -> Option<Vec<u8>> {
     assert!(sample.len() <= MAX_SAMPLE_BYTES, "a sample of {} bytes could not be restored", sample.len());
-    debug_assert!(may_be_compressed(key), "a trainer would take this sample's stored size for its own");
     let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(sample)).expect("zstd takes any bytes");
     let is_worthwhile = TAG_BYTES + frame.len() < sample.len() - sample.len() / LEAST_SAVING_DIVISOR;
     (is_worthwhile || is_compressed(key, sample)).then(|| [&tag(key)[..], &frame].concat())

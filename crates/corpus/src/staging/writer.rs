@@ -7,7 +7,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use reshuffle_compression::{MAX_SAMPLE_BYTES, compress};
+use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, may_be_compressed};
 use reshuffle_folder::create_anew;
 
 use super::folder::LockedFolder;
@@ -92,7 +92,9 @@ impl Writer<'_> {
         let path = &self.input.file.path;
         let store = |(name, sample): (SampleName, Vec<u8>)| {
             let uncompressed_size = sample.len() as u64;
-            let stored = compress(&name.key(path), &sample).unwrap_or(sample);
+            let key = name.key(path);
+            debug_assert!(may_be_compressed(&key), "a trainer would take the stored size for the sample's");
+            let stored = compress(&key, &sample).unwrap_or(sample);
             let (size, hash) = (stored.len() as u64, blake3::hash(&stored).into());
             (Extent { name, offset: 0, size, uncompressed_size, hash }, stored)
         };

@@ -164,8 +164,9 @@ class Epochs:
     def _tell_others(self, error: BaseException) -> None:
         """They would wait for ever for this rank to ask. A request that it has made outlasts a stop."""
         epoch = 1 + (self._asked if isinstance(error, _Stopped) else self._opened)
-        if self._board:
-            with suppress(Error, RuntimeError):  # The store has gone, which they will notice.
+        # PyTorch's errors say that the store has gone, which the others will notice.
+        if self._board and not isinstance(error, RuntimeError):
+            with suppress(Error, RuntimeError):
                 self._board.put(
                     f"failed/{epoch}", f"rank {self._start.rank} cannot go on to epoch {epoch}: {error}"
                 )
