@@ -71,8 +71,6 @@ pub struct Master {
     settings_to_found: Option<JobSpec>,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
-    /// When this process was last given `reshuffle init`.
-    init_given_at: Option<Time>,
     /// Some worker has it first in its `--master`.
     is_listed_first: bool,
     was_leading: bool,
@@ -106,7 +104,6 @@ impl Master {
             launch: LaunchNotes::default(),
             settings_to_found: None,
             proposed: None,
-            init_given_at: None,
             is_listed_first: false,
             was_leading: false,
             standing: Standing::default(),

@@ -1,6 +1,6 @@
 //! What to put to the next ballot: the founding or a launch, an operator's request, an eviction, or a release.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use reshuffle_agreement::{Quorum, Word};
 use reshuffle_node::{LinkId, Outbox, Time};
@@ -8,9 +8,6 @@ use reshuffle_plan::Membership;
 use reshuffle_wire::{control::Term, record::Decisions};
 
 use crate::{Master, council::Motion, requests::Wish, roster};
-
-/// Time for running workers to find the master that was given `init`, and for it to try the other masters.
-const INIT_IS_FRESH_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -76,10 +73,10 @@ impl Master {
         }
     }
 
-    /// Another master may have founded the job since `init` was given here. So an old one founds it only if all
-    /// listed masters answer.
+    /// Another master may have founded the job since `init` was given here. So once that command has returned, it
+    /// founds the job only if all listed masters answer.
     fn has_a_valid_init(&self) -> bool {
-        let is_fresh = self.init_given_at.is_some_and(|at| self.decided_at < at + INIT_IS_FRESH_FOR);
+        let is_fresh = self.requests.values().any(|it| it.is_a_running_init(self.decided_at));
         self.director.logbook().has_init
             && (is_fresh || self.council.latest().is_some() || self.council.missing_master().is_none())
     }

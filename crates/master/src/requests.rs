@@ -13,6 +13,8 @@ use crate::{Master, motions::Purpose, roster};
 const AWAIT_THE_ADDED_FOR: Duration = ms(2000);
 /// Time for workers and other masters to tell a master that does not lead what it has missed.
 const AWAIT_THE_HOLDERS_FOR: Duration = ms(2000);
+/// Time for a master to try the other masters, and to found the job without those that are silent.
+const FOUND_WITHIN: Duration = ms(4000);
 
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
@@ -59,6 +61,12 @@ pub struct Request {
     pub is_committed: bool,
 }
 
+impl Request {
+    pub fn is_a_running_init(&self, now: Time) -> bool {
+        matches!(self.wish, Wish::Init) && now < self.made_at + FOUND_WITHIN
+    }
+}
+
 impl Master {
     pub(crate) fn take_request(&mut self, now: Time, link: LinkId, wish: Wish, out: &mut Outbox) {
         if let Some(line) = self.objection_to_wish(now, &wish) {
@@ -69,7 +77,6 @@ impl Master {
         }
         if matches!(wish, Wish::Init) && !self.has_named_record() {
             self.director.set_has_init(true);
-            self.init_given_at = Some(now);
         }
         self.requests.insert(link, Request { wish, made_at: now, was_proposed: false, is_committed: false });
     }
@@ -109,7 +116,12 @@ impl Master {
         let is_done = match wish {
             // The workers may be started only after this has returned.
             Wish::Init => {
-                self.has_named_record() || waited >= AWAIT_THE_HOLDERS_FOR && self.council.has_saved_all()
+                let patience = if self.council.missing_master().is_some() {
+                    FOUND_WITHIN
+                } else {
+                    AWAIT_THE_HOLDERS_FOR
+                };
+                self.has_named_record() || waited >= patience && self.council.has_saved_all()
             }
             _ => request.is_committed,
         };

@@ -49,7 +49,7 @@ fn an_old_init_founds_no_job_while_a_listed_master_is_silent() {
         if restarts {
             job.restart_master(1)
         } else {
-            job.run_for(20)
+            job.run_for(1)
         }
         job.route(&[0], Some(1));
         job.run_for(10);
@@ -66,7 +66,7 @@ fn a_blank_master_takes_the_run_with_its_name_before_an_unnamed_one_that_more_wo
     record.run.0 = !run.unwrap().0;
     job.route(&[0], None);
     job.wipe_master(0);
-    for name in ["x0", "x1"] {
+    for name in ["w0", "w1"] {
         let stranger = job.start_worker(name);
         job.workers[stranger].job = None;
         job.workers[stranger].holder = JobHolder::new(record.number, record.clone());

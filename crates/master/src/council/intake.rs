@@ -77,7 +77,13 @@ impl Council {
         if let Some(how) = self.config.contradiction(label) {
             return Some(of_another_job(how));
         }
-        if self.admits_run(label) || self.is_outvoted(now, name, label) {
+        if label.name.is_some() && label.name == self.config.job {
+            self.run_with_the_name = Some(label.run);
+        }
+        if self.is_outranked_by_name(label) {
+            return Some(of_another_job("it has no --job".into()));
+        }
+        if self.admits_run(label) || self.is_outvoted(now, name, label.run) {
             return None;
         }
         let ours = self.latest()?;
@@ -99,19 +105,22 @@ impl Council {
             || is_settled && theirs.job.id == ours.job.id && theirs.number.launch < ours.number.launch
     }
 
-    /// Notes that a worker brings another run. Returns whether a blank master is to change to that. A run that has the
-    /// master's `--job` goes before one with no name, however many bring each.
-    fn is_outvoted(&mut self, now: Time, name: &str, label: &RecordLabel) -> bool {
-        let Some(record) = self.latest().filter(|_| !self.has_own_record()) else { return false };
-        let has_our_name = |name: &Option<JobName>| name.is_some() && *name == self.config.job;
-        let by_name = has_our_name(&label.name).cmp(&has_our_name(&record.payload.name));
-        let (ours, run) = (record.run, label.run);
+    /// Whether this is an unnamed run that a blank master must pass over, since another has shown its `--job`.
+    fn is_outranked_by_name(&self, label: &RecordLabel) -> bool {
+        let is_blank = !self.has_own_record() && self.config.launch.is_none();
+        is_blank && label.name.is_none() && self.run_with_the_name.is_some_and(|run| run != label.run)
+    }
+
+    /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
+    fn is_outvoted(&mut self, now: Time, name: &str, run: RunId) -> bool {
+        let Some(ours) = self.latest().map(|it| it.run).filter(|_| !self.has_own_record()) else {
+            return false;
+        };
         let others = &mut self.intake.of_other_runs;
         others.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
         others.insert(name.into(), (run, now));
         let with_ours = self.remotes.values().filter(|it| !it.is_ledger() && it.has_record_of(ours)).count();
-        let with_theirs = others.values().filter(|(other, _)| *other == run).count();
-        let is_outvoted = by_name.then(with_theirs.cmp(&with_ours)).is_gt();
+        let is_outvoted = others.values().filter(|(other, _)| *other == run).count() > with_ours;
         if is_outvoted {
             self.intake.favoured_run = Some(run);
         }
@@ -180,6 +189,9 @@ impl Council {
 
     pub(super) fn examine_holders(&mut self, now: Time, out: &mut Outbox) {
         self.intake.doubt.take_if(|doubt| now >= doubt.offered_at + CALLS_AGAIN_WITHIN);
+        if self.records.latest_label().is_some_and(|label| self.is_outranked_by_name(label)) {
+            self.forget_records();
+        }
         let unexamined = self.remotes.iter().filter(|(_, remote)| !remote.is_examined);
         let (mut best, mut is_fetching) = (None, false);
         for link in unexamined.map(|(&link, _)| link).collect::<Vec<_>>() {
@@ -323,9 +335,13 @@ impl Council {
     pub fn forget_unheld_record(&mut self) {
         let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
         if !self.intake.is_from_a_master && self.latest().is_some_and(|record| !is_held(record.run)) {
-            (self.records, self.intake) = Default::default();
-            self.start_from_latest(false, false);
+            self.forget_records();
         }
+    }
+
+    fn forget_records(&mut self) {
+        (self.records, self.intake) = Default::default();
+        self.start_from_latest(false, false);
     }
 
     fn start_from_latest(&mut self, follows_the_last: bool, is_from_a_worker: bool) {

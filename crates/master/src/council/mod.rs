@@ -26,7 +26,7 @@ use reshuffle_agreement::{Attendance, Attendee, Numbering, Party};
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_wire::{
     ballot::ToHolder,
-    control::{FromMaster, Order, Term, ToMaster, WorkerInfo},
+    control::{FromMaster, Order, RunId, Term, ToMaster, WorkerInfo},
     frame::Incarnation,
     record::{Decisions, JobHolder, JobName, JobRecord},
 };
@@ -63,6 +63,8 @@ pub struct Council {
     peers: Peers,
     records: Records,
     intake: Intake,
+    /// A worker has shown a record of it that has this master's `--job`.
+    run_with_the_name: Option<RunId>,
     numbering: Numbering,
     /// The workers that are present, against the latest record.
     attendance: Attendance,
@@ -85,6 +87,7 @@ impl Council {
         let ledger = OwnLedger::new(ledger, holder);
         let mut council = Self {
             in_reach: Attendance::default(),
+            run_with_the_name: None,
             config,
             ledger,
             remotes,
