@@ -207,16 +207,6 @@ def test_a_leader_notices_that_etcd_has_gone_back_under_its_lease(job, etcd, cor
     assert json.loads(etcd.value("/record/released-members")) == ["w0", "w1"]
 
 
-def test_restarted_workers_need_no_standby_since_etcd_is_the_only_ledger(job, corpus):
-    job.signal("m2", signal.SIGSTOP)
-    for name in job.workers:
-        job.kill(name)
-    for name in job.workers:
-        job.restart(name)
-    check_epoch(job, corpus, 2)
-    assert history(job) == [0, 1, 2]
-
-
 def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_back(job, corpus):
     job.signal("m2", signal.SIGSTOP)
     for name in job.workers:
@@ -227,6 +217,7 @@ def test_restarted_workers_wait_for_a_silent_standby_since_etcd_may_have_gone_ba
         in_parallel(lambda name: job.connect(name).epoch(2, timeout=5), job.workers)
     job.signal("m2", signal.SIGCONT)
     check_epoch(job, corpus, 2)
+    assert history(job) == [0, 1, 2]
 
 
 def test_a_lost_worker_is_evicted_after_a_power_cut_only_once_every_master_answers(up, etcd, corpus):
@@ -284,7 +275,7 @@ def test_a_blank_leader_does_not_begin_again_the_job_that_a_standby_alone_rememb
     assert_whole(job.epoch(1, left), corpus)
 
 
-@pytest.mark.parametrize("witness", ["the workers", "the master's copy"])
+@pytest.mark.parametrize("witness", ["the workers", "the master's copy", "a standby's copy"])
 @pytest.mark.parametrize("ahead_by", ["a release", "a change of membership"])
 def test_an_etcd_from_a_snapshot_undoes_nothing(up, etcd, corpus, ahead_by, witness):
     """Ahead by a change, the two records have equal serials."""
@@ -314,9 +305,14 @@ def test_an_etcd_from_a_snapshot_undoes_nothing(up, etcd, corpus, ahead_by, witn
         etcd.ctl("put", key, value)
     for name in job.workers if witness != "the workers" else ():
         shutil.rmtree(job.nodes[name]["dir"])
-    for name in ("m1" if witness == "the workers" else "m0", *job.workers, "r0", "s0"):
+    if witness == "the workers":
+        shutil.rmtree(job.nodes["m0"]["dir"])
+    if witness != "the master's copy":
+        job.restart("m1")
+        wait_until(lambda: etcd.value("/leader") == "m1", "the master that has missed it is elected")
+    for name in ("m0", *job.workers, "r0", "s0"):
         job.restart(name)
-    if witness != "the workers":
+    if witness == "the master's copy":
         go_on_from_the_copy_of(job, etcd, "m0")
     wait_until(lambda: job.status()["leads"], "a master leads")
     assert (job.status()["epoch"], job.status()["members"]) == expected

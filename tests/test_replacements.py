@@ -830,11 +830,11 @@ def test_with_etcd_a_blank_standby_finds_the_job_by_its_name_though_the_corpus_h
     drop_flags(cluster, "m0", "--etcd-job")
     restart(cluster, "m0")
     cluster.epoch(0)
-    addresses = describe_second_master(cluster), flag(cluster, "m0", "--listen")
+    address = describe_second_master(cluster)
     cluster.kill("m0")
     add_a_file(corpus, tmp_path / "corpus")
     set_flag(cluster, "m1", "--manifest", tmp_path / "own.manifest")
-    list_masters(cluster, *addresses, wiped=cluster.workers)
+    list_masters(cluster, address, wiped=cluster.workers)
     cluster.restart("m1")
     assert_whole(cluster.epoch(1), corpus)
     assert [it["epoch"] for it in status_of(cluster, "m1")["epochs"]] == [0, 1]

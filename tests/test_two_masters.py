@@ -175,7 +175,7 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
     cluster.command("members", "remove", "w2")
     address = describe_second_master(cluster)
     cluster.restart("m1")
-    wait_until(lambda: status_of(cluster, "m1"), "the standby answers")
+    wait_until(lambda: status_of(cluster, "m1").get("spec"), "the standby has indexed the corpus")
     for standby in (address, flag(cluster, "m1", "--dir")):
         argv = ["reshuffle", "slice", standby, "--epoch", "0", "--worker", "w0"]
         assert "has never led" in subprocess.run(argv, capture_output=True, text=True).stderr
