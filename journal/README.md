@@ -60,6 +60,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Masters and launches
 
+- [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
 - [Electing through etcd](electing-through-etcd.md): standby masters
 - [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for

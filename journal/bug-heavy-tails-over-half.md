@@ -27,7 +27,7 @@ An earlier fix gave heavy tails a default budget of (1 + spare) times the mean s
 No delivery keeps both for every corpus. When an epoch is released, a worker with slices of the usual weight holds at most about 2 slices beside its own. If it is next dealt a sample of H slices, at least H - 2 must cross the link, however
 they are coded. Uncoded delivery sends at most K slices to K workers. So from H = K / 2 + 2 on, that epoch is over half.
 
-The budget wins. It was promised with no exception, where [promise 5](../docs/promises.md#the-promises) always excepted such samples. And a full disk can end a job, where more bytes only slow it. The warning names the `--disk` that
+The budget wins. It was promised with no exception, where [promise 5](../docs/promises-in-detail.md#the-promises) always excepted such samples. And a full disk can end a job, where more bytes only slow it. The warning names the `--disk` that
 keeps the half, so a job takes more only when it is given more.
 
 ## What is left

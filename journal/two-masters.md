@@ -1,5 +1,7 @@
 # Two masters, and a master that is cut off
 
+[One kind of ballot](one-kind-of-ballot.md) has since replaced this design.
+
 **The problem.** At 6aa61e7 a master that heard of a higher term raised its own above it, on the theory that its record had been lost and that
 the ledger would stop it otherwise. A file in its own folder stops nobody. Pause a master, start another, wake the first and restart one worker:
 the job hung, or with a relay and a sender to hand both masters released epoch 2, under different memberships. And silence counted

@@ -386,5 +386,7 @@ def test_mistakes_get_clear_errors(up, tmp_path):
 def test_a_script_with_no_worker_is_told_of_run(tmp_path, monkeypatch):
     monkeypatch.delenv("RESHUFFLE_SOCKET", raising=False)
     for data in [None, tmp_path, __file__, "s3://bucket/train"]:
-        with pytest.raises(ValueError, match=re.escape(f"`reshuffle run --corpus {data or 'DATA'} --")):
+        with pytest.raises(
+            ValueError, match=re.escape(f"`reshuffle run --job NAME --corpus {data or 'DATA'} --")
+        ):
             reshuffle.connect(data, timeout=0)

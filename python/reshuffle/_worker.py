@@ -184,13 +184,14 @@ def socket_path(socket: str | os.PathLike[str] | None) -> str:
     socket = socket or os.environ.get(SOCKET_VARIABLE)
     if not socket:
         raise ValueError(
-            "this script has no worker to read from; start it with `reshuffle run --corpus DATA -- COMMAND`, "
+            "this script has no worker to read from; start it with `reshuffle run --job NAME --corpus DATA "
+            "-- COMMAND`, "
             f"or name the socket of a worker that is running in ${SOCKET_VARIABLE}"
         )
     # Other datasets take the data's path first. Waiting for a socket to appear there would be in vain.
     if "://" in os.fspath(socket) or os.path.isdir(socket) or os.path.isfile(socket):
         raise ValueError(
             f"{socket} is not a worker's socket; if it is your data, leave it out here, "
-            f"and start this script with `reshuffle run --corpus {socket} -- COMMAND`"
+            f"and start this script with `reshuffle run --job NAME --corpus {socket} -- COMMAND`"
         )
     return os.path.join(os.getcwd(), socket)

@@ -1,1 +1,1 @@
-"""A fault run on real processes, and a checker of its record. docs/promises.md says how to use them."""
+"""A fault run on real processes, and a checker of its record. See docs/promises-in-detail.md."""

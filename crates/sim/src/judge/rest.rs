@@ -1,4 +1,4 @@
-//! The rest of an epoch, dealt sample by sample as `docs/promises.md` describes it, with none of the planner's code
+//! The rest of an epoch, dealt sample by sample as `docs/promises-in-detail.md` describes it, with none of the planner's code
 //! for that.
 
 use std::{cmp::Reverse, collections::BTreeMap, rc::Rc};
