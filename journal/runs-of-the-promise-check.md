@@ -80,6 +80,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | ac9e63f8 | `--upgrade-from` 0.2.0, seeds 1410005, 1410006 and 1410011: each transport, peers with etcd | 10 | 78 | 879 | D23 in 1, below |
 | ac9e63f8 | `--launches`, seeds 1410007, 1410008 (etcd, from 0.2.0) and 1410012 | 3 | 20 | 69 | D74 in 1, below |
 | ac9e63f8 | the rounds on names, `init`, stalls and pinning, and `liar`: seeds 1410009, 1410010 and 1410013 | 12 | 40 | 459 | none |
+| 13664690 | relay, seed 1410014; `--launches` with etcd, 1410015 | 4 | 30 | 275 | none |
+| 3d60d1e8 | with etcd: `rollback`, seeds 1410016 and 1410017; rounds that aim at masters, 1410018 | 10 | 21 | 322 | none |
+| 739e3cb6 | the rounds on names and `init`, seed 1410019 | 2 | 2 | 26 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -154,7 +157,7 @@ and released two epochs again. 0.2.0 waited there for the silent masters. **D28*
 **The hang at ac9e63f8** (seed 1410007, `cut_off`) was of an elastic launch that lost rank 0's machine, and so the process group's store. `state_dict` compares counts through that store, whose calls have no timeout.
 Fifteen more cuts did not repeat it. Freezing the store's process before a save did, at the first try, where 0.2.0 raised at the group's timeout.
 
-**By hand at ac9e63f8,** about forty scripted cases on names, adoption and requeues found four faults:
+**By hand at ac9e63f8,** three dozen scripted cases on names, adoption and requeues found four faults:
 
 | case | what happened |
 |---|---|
@@ -164,3 +167,4 @@ Fifteen more cuts did not repeat it. Freezing the store's process before a save 
 | new names on new machines, with an unnamed job of the same settings in etcd | each took that job's members |
 
 13664690 fixed the second and the fourth. It fixed the first for a master that had restarted, but not for one that was paused.
+739e3cb6 fixed that and the third, and 279960a1 the split. The cost: if a listed master is silent when the last worker comes, an earlier `init` must be repeated.
