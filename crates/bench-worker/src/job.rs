@@ -56,7 +56,7 @@ impl Job {
             seed: 0,
             scheme: SchemeKind::Ring,
             spare: SPARE,
-            sizes: SizeProfile::of(workers * slice_samples, |_| sample_bytes),
+            sizes: SizeProfile::of((workers * slice_samples).into(), |_| sample_bytes),
             corpus: corpus.digest(),
             classes: Default::default(),
         };

@@ -124,7 +124,8 @@ impl MasterWithStandIns {
         let Some(plan) = status.next.and_then(|next| self.job.plan(next.epoch?)) else { return };
         for &(worker, link) in &self.stand_ins {
             if let ToMaster::Needs { needs, .. } = &mut message {
-                let wanted = Wanted::Only(plan.wanted_by[worker as usize].clone());
+                let wanted =
+                    Wanted::Only(plan.wanted_by[worker as usize].iter().map(|&it| it.into()).collect());
                 *needs = Needs { wanted, ..Needs::NO_EXCEPTIONS };
             }
             self.master.receive(now, link, body_of(&message), out);

@@ -93,7 +93,7 @@ impl Slice {
         &self.header.worker
     }
 
-    pub fn corpus_samples(&self) -> u32 {
+    pub fn corpus_samples(&self) -> u64 {
         self.header.corpus_samples
     }
 

@@ -25,10 +25,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("{samples} samples, {bytes} bytes, manifest of {} bytes", path.metadata()?.len());
 
     let corpus = open(&location, manifest, &path.with_extension("staged"))?;
-    let reads = samples.min(MOST_READS);
+    let reads = samples.min(MOST_READS.into());
     // A large prime stride visits the samples in no useful order, as a shuffle does.
-    let order: Vec<u32> =
-        (0..reads).map(|n| (u64::from(n) * 2_654_435_761 % u64::from(samples)) as u32).collect();
+    let order: Vec<u32> = (0..reads).map(|n| (n * 2_654_435_761 % samples) as u32).collect();
     for threads in [1, corpus.useful_concurrency()] {
         let started = Instant::now();
         let bytes: u64 = thread::scope(|scope| {
@@ -37,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             readers.into_iter().map(|reader| reader.join().unwrap()).sum::<Result<_, _>>()
         })?;
         let seconds = started.elapsed().as_secs_f64();
-        let (per_second, megabytes) = (f64::from(reads) / seconds, bytes as f64 / seconds / 1e6);
+        let (per_second, megabytes) = (reads as f64 / seconds, bytes as f64 / seconds / 1e6);
         println!("label and read, {threads} threads: {per_second:.0} samples/s, {megabytes:.0} MB/s");
     }
     Ok(())
@@ -50,5 +49,5 @@ fn read(corpus: &dyn Corpus, samples: &[u32]) -> Result<u64, ReadError> {
         buffer.resize(label.size as usize, 0);
         corpus.read_at(&label, 0, &mut buffer).map(|()| label.size)
     };
-    samples.iter().map(|&sample| read_one(sample)).sum()
+    samples.iter().map(|&sample| read_one(sample.into())).sum()
 }

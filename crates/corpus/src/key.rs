@@ -61,7 +61,7 @@ pub fn printable(name: &[u8]) -> String {
 }
 
 /// A few of a corpus's ids, which are enough to estimate the size of its keys.
-pub(crate) fn evenly_spaced(samples: u32) -> impl Iterator<Item = u32> {
-    const COUNT: u32 = 500;
+pub(crate) fn evenly_spaced(samples: u64) -> impl Iterator<Item = u64> {
+    const COUNT: u64 = 500;
     (0..samples).step_by(samples.div_ceil(COUNT) as usize)
 }

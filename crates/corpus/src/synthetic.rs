@@ -18,7 +18,7 @@ use crate::{CorpusError, key::evenly_spaced};
 /// Ids rank files of one size by a hash of the key, so an id need not be its file's number; their sizes agree.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Synthetic {
-    pub samples: u32,
+    pub samples: u64,
     pub mean_bytes: u64,
     /// The standard deviation of the logarithm of the size; 0 makes all sizes equal.
     pub sigma: f64,
@@ -34,7 +34,7 @@ impl Synthetic {
             Err("a synthetic corpus needs at least one sample".into())
         } else if !(0.0..=4.0).contains(&self.sigma) {
             Err("sigma must be from 0 to 4".into())
-        } else if self.mean_bytes.saturating_mul(self.samples.into()) >= 1 << 59 {
+        } else if self.mean_bytes.saturating_mul(self.samples) >= 1 << 59 {
             Err("a synthetic corpus must be under 500 PB; use fewer or smaller samples".into())
         } else {
             Ok(())
@@ -46,7 +46,7 @@ impl Synthetic {
         if self.sigma == 0.0 {
             return self.mean_bytes;
         }
-        let deviations = normal_quantile((f64::from(sample) + 0.5) / f64::from(self.samples));
+        let deviations = normal_quantile((sample as f64 + 0.5) / self.samples as f64);
         // libm gives the same bits on every machine, which the system's exp does not promise.
         (self.mean_bytes as f64 * libm::exp(self.sigma * (deviations - self.sigma / 2.0))).round() as u64
     }
@@ -72,21 +72,21 @@ impl Synthetic {
         })
     }
 
-    pub(crate) fn key(number: u32) -> Vec<u8> {
+    pub(crate) fn key(number: u64) -> Vec<u8> {
         number.to_string().into_bytes()
     }
 
-    pub(crate) fn number(key: &[u8]) -> Option<u32> {
+    pub(crate) fn number(key: &[u8]) -> Option<u64> {
         str::from_utf8(key).ok()?.parse().ok()
     }
 
-    pub(crate) fn hash(&self, number: u32) -> [u8; 32] {
+    pub(crate) fn hash(&self, number: u64) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
         self.copy(number, &mut hasher).expect("a hasher takes any bytes");
         hasher.finalize().into()
     }
 
-    fn copy(&self, number: u32, to: &mut impl Write) -> std::io::Result<()> {
+    fn copy(&self, number: u64, to: &mut impl Write) -> std::io::Result<()> {
         let size = self.size(number);
         let mut buffer = vec![0; size.min(PIECE_BYTES) as usize];
         (0..size).step_by(PIECE_BYTES as usize).try_for_each(|offset| {
@@ -97,9 +97,9 @@ impl Synthetic {
     }
 
     /// Each eight bytes are a function of their position alone, so any offset costs the same.
-    pub(crate) fn fill(&self, number: u32, offset: u64, into: &mut [u8]) {
+    pub(crate) fn fill(&self, number: u64, offset: u64, into: &mut [u8]) {
         const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
-        let start = scramble(scramble(self.seed ^ STEP).wrapping_add(number.into()));
+        let start = scramble(scramble(self.seed ^ STEP).wrapping_add(number));
         let mut counter = start.wrapping_add((offset / 8).wrapping_mul(STEP));
         let mut next_word = || {
             counter = counter.wrapping_add(STEP);
@@ -176,8 +176,8 @@ mod tests {
 
     #[test]
     fn sizes_keep_their_order_across_the_median_of_the_largest_corpus() {
-        let corpus = Synthetic { samples: u32::MAX, mean_bytes: 100_000_000, sigma: 1.0, seed: 0 };
-        assert!((u32::MAX / 2 - 9_999..u32::MAX / 2 + 9_999).map(|sample| corpus.size(sample)).is_sorted());
+        let corpus = Synthetic { samples: 1 << 32, mean_bytes: 100_000_000, sigma: 1.0, seed: 0 };
+        assert!(((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(sample)).is_sorted());
     }
 
     #[test]

@@ -121,8 +121,11 @@ pub fn caveat(
     if spec.scheme == SchemeKind::Structured && !Budget::holds_whole_corpus(disk, spec, workers) {
         return Some(Caveat::Structured);
     }
-    let tiny_slices = Caveat::TinySlices { samples: sizes.samples() / workers, bytes: slice_bytes as u64 };
-    if sizes.samples() < workers.max(MIN_SAMPLES) {
+    let tiny_slices = Caveat::TinySlices {
+        samples: (sizes.samples() / u64::from(workers)) as u32,
+        bytes: slice_bytes as u64,
+    };
+    if sizes.samples() < workers.max(MIN_SAMPLES).into() {
         return Some(tiny_slices);
     }
     let will_do = |bytes| {
@@ -155,7 +158,7 @@ pub fn caveat(
             return Some(Caveat::UnevenCompression);
         }
     }
-    let mean_bytes = sizes.bytes() / u64::from(sizes.samples());
+    let mean_bytes = sizes.bytes() / sizes.samples();
     model.sizes.fill((mean_bytes, mean_bytes));
     let long_slices = Model {
         workers: min_model_workers(1.0 + model.spare),
@@ -233,7 +236,7 @@ impl Model {
             disk_slices,
             transport,
         };
-        let all = u64::from(spec.sizes.samples());
+        let all = spec.sizes.samples();
         let affordable = (MAX_COPIES_PLANNED / model.copies() / f64::from(MIN_EPOCHS)) as u32;
         let least = MIN_MODEL_SAMPLES.max((MIN_MODEL_SAMPLES_A_COPY * (1.0 + spare)) as u32);
         let kept = all.min(affordable.max(least).into());
@@ -260,7 +263,7 @@ impl Model {
 
     fn outlook(&self) -> Outlook {
         let size = |sample| self.sizes[sample as usize].1;
-        let sizes = SizeProfile::of(self.sizes.len() as u32, |id| self.sizes[id as usize].0).compressed(size);
+        let sizes = SizeProfile::of(self.sizes.len() as u64, |id| self.sizes[id as usize].0).compressed(size);
         let slice_bytes = sizes.bytes() as f64 / f64::from(self.workers);
         let job = Job {
             spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
@@ -303,10 +306,10 @@ impl Model {
 fn bytes_of_a_plain_step(job: &Job) -> f64 {
     let (sizes, workers) = (&job.spec.sizes, job.members.count());
     let owners = cycle_epochs(&job.spec, &job.members).min(workers);
-    let plain = |sample: u32| Broadcast {
+    let plain = |sample: u64| Broadcast {
         samples: [sample][..].into(),
         packets: [1][..].into(),
-        receivers: (0..owners).map(|owner| (sample * owners + owner) % workers).collect(),
+        receivers: (0..owners).map(|owner| (sample as u32 * owners + owner) % workers).collect(),
     };
     let (mut bundle, mut meter) = (Bundle::new(sizes), TrafficMeter::new(job));
     let mut sent = Vec::from_iter((0..sizes.samples()).filter_map(|sample| bundle.add(plain(sample))));
@@ -337,7 +340,7 @@ mod tests {
     }
 
     fn of(workers: u32, samples: u32, size: u64, disk: Option<u64>) -> Option<Caveat> {
-        let sizes = SizeProfile::of(samples, |_| size);
+        let sizes = SizeProfile::of(samples.into(), |_| size);
         caveat(&ring(sizes), KeyBytes { first: 5.0, later: 5.0 }, workers, disk, Transport::Relay)
     }
 
@@ -392,7 +395,7 @@ mod tests {
     #[test]
     fn disks_that_only_just_hold_a_corpus_of_tiny_uneven_samples_are_warned_of() {
         let of_three = |scale: u64, disk| {
-            let sizes = SizeProfile::of(120, |sample| u64::from(1 + sample) * scale);
+            let sizes = SizeProfile::of(120, |sample| (1 + sample) * scale);
             caveat(&ring(sizes), KeyBytes { first: 33.0, later: 33.0 }, 3, disk, Transport::Relay)
         };
         assert!(matches!(of_three(1, None), Some(Caveat::TinySamples { .. })));
@@ -402,7 +405,7 @@ mod tests {
     /// With 20 of them, `reshuffle bench` has shown epochs at 0.6 of uncoded delivery.
     #[test]
     fn a_few_heavy_samples_among_many_light_ones_are_warned_of() {
-        let with_heavy = |heavy: u32| {
+        let with_heavy = |heavy: u64| {
             let sizes = SizeProfile::of(200, |sample| if sample < 200 - heavy { 100 } else { 45_000 });
             caveat(&ring(sizes), KeyBytes::default(), 4, None, Transport::Relay)
         };

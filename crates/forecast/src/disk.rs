@@ -4,14 +4,14 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, RecordId, SEGMENTS, SampleId, Share, Stream};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
 
 #[derive(Default)]
 pub(crate) struct Disk {
-    held: Vec<SampleId>,
+    held: Vec<RecordId>,
     /// Sorted.
     slice: Vec<SampleId>,
     slice_bytes: u64,
@@ -103,7 +103,7 @@ impl Disk {
         plan.take_spent();
         plan.shed_excess();
         let needs = plan.needs();
-        let resent = |&sample: &SampleId| Some(Arrival::plain(plan.segment_of(sample)?, sample));
+        let resent = |&record: &RecordId| Some(Arrival::plain(plan.segment_of(record)?, record.sample()?));
         arrivals.extend(needs.resends.iter().filter_map(resent));
         arrivals.sort_by_key(|arrival| arrival.segment);
         Receiving { job, plan, needs, arrivals: arrivals.into(), stored_bytes: 0, peak_bytes, missed: 0 }
@@ -114,7 +114,7 @@ fn offered(share: &Share) -> Vec<Arrival> {
     if share.stream == Stream::Step {
         return share.arrivals.clone();
     }
-    let mut samples: Vec<_> = share.holdings.iter().map(|holding| holding.sample).collect();
+    let mut samples: Vec<_> = share.holdings.iter().filter_map(|holding| holding.record.sample()).collect();
     samples.sort_unstable();
     samples.into_iter().rev().map(|sample| Arrival::plain(0, sample)).collect()
 }
@@ -143,7 +143,7 @@ impl Receiving<'_> {
             self.missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =
-                |&sample: &SampleId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
+                |&sample: &RecordId| self.job.size(sample) * wants.len() as u64 <= MAX_PAYLOAD_BYTES;
             let is_striped = !wants.iter().chain(&uses).all(fits_block);
             let mut decodes = self.can_decode(&uses);
             if !is_striped {
@@ -166,18 +166,18 @@ impl Receiving<'_> {
 
     /// Whether a group that `uses` these samples decodes. Senders make up for what the worker lacked at the
     /// start, but never hear of what it gave up since.
-    fn can_decode(&self, uses: &[SampleId]) -> bool {
+    fn can_decode(&self, uses: &[RecordId]) -> bool {
         uses.iter().all(|used| self.plan.holds(*used) || self.needs.lacks.binary_search(used).is_ok())
     }
 
     fn fetch(&mut self) -> Vec<SampleId> {
         let mut samples = self.plan.to_fetch();
-        samples.retain(|&sample| self.plan.may_fetch(sample, 0) && self.store(sample));
+        samples.retain(|&sample| self.plan.may_fetch(sample, 0) && self.store(sample.into()));
         samples
     }
 
     /// Stores the sample, and returns whether there was room.
-    fn store(&mut self, sample: SampleId) -> bool {
+    fn store(&mut self, sample: RecordId) -> bool {
         let size = self.job.size(sample);
         let fits = self.plan.make_room(sample, size).is_some();
         if fits {

@@ -2,7 +2,7 @@
 //!
 //! The others are taken to get on as fast as it does, so they take its old slice at the pace of its own copying.
 
-use reshuffle_plan::{DiskPlan, RandomKey, SampleId};
+use reshuffle_plan::{DiskPlan, RandomKey, RecordId, SampleId};
 
 use crate::job::Job;
 
@@ -10,8 +10,8 @@ pub(crate) struct Exchanging<'a> {
     job: &'a Job<'a>,
     pub plan: DiskPlan,
     /// Both are in the order in which they move, which has nothing to do with sizes or with reading.
-    pub wanted: Vec<SampleId>,
-    owed: Vec<SampleId>,
+    pub wanted: Vec<RecordId>,
+    owed: Vec<RecordId>,
     copied: usize,
     handed_over: usize,
 }
@@ -19,7 +19,7 @@ pub(crate) struct Exchanging<'a> {
 impl<'a> Exchanging<'a> {
     pub fn new(job: &'a Job<'a>, mut plan: DiskPlan, last_slice: &[SampleId]) -> Self {
         plan.take_spent();
-        let (mut wanted, mut owed) = (plan.slice(), last_slice.to_vec());
+        let (mut wanted, mut owed) = (plan.slice(), last_slice.iter().map(|&it| it.into()).collect());
         wanted.retain(|&sample| !plan.holds(sample));
         for samples in [&mut wanted, &mut owed] {
             RandomKey::new(job.spec.seed, "forecast of an exchange").shuffle(samples);

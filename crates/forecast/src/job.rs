@@ -1,6 +1,6 @@
 //! The job that a forecast is asked about.
 
-use reshuffle_plan::{JobSpec, Membership, SampleId, SchemeKind};
+use reshuffle_plan::{JobSpec, Membership, RecordId, SampleId, SchemeKind};
 use reshuffle_wire::key;
 
 use crate::network::{Rates, Transport};
@@ -39,7 +39,8 @@ impl Job<'_> {
     }
 
     /// The sample's exact size. The profile is asked first, since `sizes` may have to read the manifest.
-    pub(crate) fn size(&self, sample: SampleId) -> u64 {
+    pub(crate) fn size(&self, record: impl Into<RecordId>) -> u64 {
+        let sample = record.into().greatest_sample();
         match self.spec.sizes.bounds(sample) {
             (least, most) if least == most => least,
             _ => (self.sizes)(sample),

@@ -37,7 +37,7 @@ pub fn steady_forecast(job: &Job) -> Result<Forecast, DiskTooSmall> {
     let epochs = match job.spec.scheme {
         SchemeKind::Uncoded | SchemeKind::Structured => (1_000_000 / samples).clamp(1, 12),
         SchemeKind::Lookahead | SchemeKind::Ring => (12_000_000 / samples).clamp(4, 12),
-    };
+    } as u32;
     // The epochs of such a job differ much within a cycle.
     Ok(sum_up(job, plan_epochs(job, settling + epochs.next_multiple_of(settling.max(1)))?, settling))
 }
@@ -93,7 +93,7 @@ pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskT
 
 fn few_workers(job: &Job) -> u64 {
     let workers = u64::from(job.members.count());
-    (workers * FOLLOWED_SAMPLES / u64::from(job.spec.sizes.samples())).max(FOLLOWED_WORKERS).min(workers)
+    (workers * FOLLOWED_SAMPLES / job.spec.sizes.samples()).max(FOLLOWED_WORKERS).min(workers)
 }
 
 /// One worker when an epoch has been released, and its part in the stream that leads to the next.
@@ -193,7 +193,7 @@ impl<'a> Run<'a> {
         let scale = f64::from(workers) / outcomes.len() as f64;
         let mut on_layout = None;
         if scale > 1.0 && exceptions > 0 {
-            if exceptions as f64 * scale > MAX_SCALED_EXCEPTIONS * f64::from(job.spec.sizes.samples()) {
+            if exceptions as f64 * scale > MAX_SCALED_EXCEPTIONS * job.spec.sizes.samples() as f64 {
                 return None;
             }
             on_layout = Some(self.stream_traffic(epoch, &map));

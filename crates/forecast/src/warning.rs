@@ -113,7 +113,7 @@ fn jump_passes(
     let mut meter = TrafficMeter::new(&job);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
         let traffic = meter.plain(run.start.midpoint(run.end), copies);
-        (traffic.link - traffic.payload) * run.len() as f64
+        (traffic.link - traffic.payload) * (run.end - run.start) as f64
     });
     1.0 + (headers.sum::<f64>() + orders(&job, 0).link) / sizes.bytes() as f64
 }

@@ -36,7 +36,7 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recipe {
     /// Those for validation included.
-    pub samples: u32,
+    pub samples: u64,
     /// The flags that selected them. A job's record does not say.
     pub selection: Option<Vec<String>>,
 }

@@ -80,7 +80,7 @@ fn the_stream_goes_on_while_one_is_left() {
 #[test]
 fn a_new_sender_gets_long_needs_at_its_own_pace_and_no_work_before_it_has_them_all() {
     let mut stage = stream_under_way();
-    let needs = Needs { lacks: (0..300_000).collect(), ..Needs::NO_EXCEPTIONS };
+    let needs = Needs { lacks: (0..300_000).map(Into::into).collect(), ..Needs::NO_EXCEPTIONS };
     for worker in WORKERS {
         stage.say(worker, &ToMaster::Needs { goal: GoalId(1), needs: needs.clone() });
     }

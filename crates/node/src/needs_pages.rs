@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use reshuffle_plan::{Needs, SampleId, Wanted};
+use reshuffle_plan::{Needs, RecordId, Wanted};
 use reshuffle_wire::control::NeedsPage;
 
 /// About a megabyte.
@@ -101,7 +101,7 @@ impl PartialNeeds {
     }
 }
 
-fn listed_in(needs: &Needs) -> &[SampleId] {
+fn listed_in(needs: &Needs) -> &[RecordId] {
     let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &needs.wanted;
     listed
 }
@@ -130,7 +130,7 @@ mod tests {
     use super::*;
 
     fn needs(wanted: usize, lacks: usize) -> Arc<Needs> {
-        let list = |count: usize| (0..count as SampleId).collect();
+        let list = |count: usize| (0..count as u64).map(RecordId::from).collect();
         Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks), resends: list(lacks / 2) })
     }
 

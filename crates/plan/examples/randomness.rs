@@ -29,12 +29,13 @@ struct PathOrders {
 
 impl PathOrders {
     fn new(samples: u32) -> Self {
-        let (key, by_size) = (RandomKey::new(0, "paths"), Vec::from_iter(0..samples));
+        let (key, by_size) = (RandomKey::new(0, "paths"), Vec::from_iter(0..SampleId::from(samples)));
         let mut unrelated = by_size.clone();
         key.shuffle(&mut unrelated);
-        let blurred_rank = |sample: SampleId| sample + key.named("class").draw_below(sample.into(), samples);
+        let blurred_rank =
+            |sample: SampleId| sample + u64::from(key.named("class").draw_below(sample, samples));
         let mut by_class = unrelated.clone();
-        by_class.sort_by_key(|&sample| blurred_rank(sample) / (2 * samples).div_ceil(CLASSES));
+        by_class.sort_by_key(|&sample| blurred_rank(sample) / u64::from((2 * samples).div_ceil(CLASSES)));
         Self { unrelated, by_class, by_size }
     }
 }

@@ -41,7 +41,7 @@ fn main() {
         format!("the last owners of its slice, for peers: {} samples", planner.owners(first, &coming).len())
     });
 
-    let (count, half) = (members.count() as usize, spec.sizes.samples() / members.count() / 2);
+    let (count, half) = (members.count() as usize, spec.sizes.samples() as u32 / members.count() / 2);
     let checkpoint = Checkpoint::new(None, &members, &[half], false).expect("one count serves for all");
     for (what, count) in [("a survivor's, with one worker fewer", count - 1), ("a newcomer's", count + 1)] {
         let then = Membership::numbered(count).expect("a sensible number of workers");

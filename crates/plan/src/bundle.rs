@@ -8,7 +8,7 @@ const ENOUGH_BYTES: u64 = 512;
 /// The receivers of so many rings fit the list in a datagram.
 const MOST_RINGS: usize = 5;
 /// A corpus of so many samples has some ten rings in each segment.
-const SAMPLES_FOR_FULL_SEGMENTS: u32 = 1 << 17;
+const SAMPLES_FOR_FULL_SEGMENTS: u64 = 1 << 17;
 
 pub struct Bundle<'a> {
     sizes: &'a SizeProfile,
@@ -27,9 +27,9 @@ impl<'a> Bundle<'a> {
 
     /// How many segments go out together, with the last of them, so that their groups can fill bundles.
     pub(crate) fn segments_together(sizes: &SizeProfile) -> u32 {
-        let is_tiny = sizes.bytes() <= Label::TINY_SAMPLE_BYTES * u64::from(sizes.samples());
+        let is_tiny = sizes.bytes() <= Label::TINY_SAMPLE_BYTES * sizes.samples();
         let needed = if is_tiny { SAMPLES_FOR_FULL_SEGMENTS / sizes.samples().max(1) } else { 1 };
-        needed.next_power_of_two().min(SEGMENTS / 32)
+        (needed as u32).next_power_of_two().min(SEGMENTS / 32)
     }
 
     /// Returns what should be sent now: the broadcast itself if it cannot be bundled, or a bundle that is full.

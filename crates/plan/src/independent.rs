@@ -1,7 +1,7 @@
 //! The shuffle that draws a fresh uniform permutation of the corpus for every epoch.
 
 use crate::{
-    Epoch, JobSpec, Membership, Permutation, RandomKey, SampleId, WorkerIx,
+    Epoch, JobSpec, Membership, NarrowId, Permutation, RandomKey, WorkerIx,
     seats::{Seats, Stratum},
 };
 
@@ -13,12 +13,12 @@ pub(crate) struct IndependentShuffle {
 
 impl IndependentShuffle {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
-        let samples = spec.sizes.samples();
+        let samples = spec.sizes.narrow_samples();
         let seats = Seats::new(spec.seed, members, [Stratum::uncut(0..samples, 1)]);
         Self { key: RandomKey::new(spec.seed, "independent"), samples, seats }
     }
 
-    pub fn owner(&self, epoch: Epoch, sample: SampleId) -> WorkerIx {
+    pub fn owner(&self, epoch: Epoch, sample: NarrowId) -> WorkerIx {
         self.seats.worker(self.seating(epoch).forward(sample))
     }
 
@@ -32,7 +32,7 @@ impl IndependentShuffle {
     }
 
     /// The worker's slice, in no particular order.
-    pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = SampleId> {
+    pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = NarrowId> {
         let seating = self.seating(epoch);
         self.seats.of(worker).map(move |seat| seating.inverse(seat))
     }

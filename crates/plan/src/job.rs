@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::SizeProfile;
+use crate::{NarrowId, SizeProfile};
 
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,7 +62,9 @@ impl JobSpec {
 
     /// Whether a spec that came from a peer or a file is safe to plan with.
     pub fn is_valid(&self) -> bool {
-        (0.0..=Self::MAX_SPARE).contains(&self.spare) && self.sizes.is_valid()
+        (0.0..=Self::MAX_SPARE).contains(&self.spare)
+            && self.sizes.is_valid()
+            && self.sizes.all_samples() <= NarrowId::MAX.into()
     }
 }
 

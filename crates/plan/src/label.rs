@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::SampleId;
+use crate::{RecordId, SampleId};
 
 /// A sample's line of the manifest: all that a worker needs to check, keep and name it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,21 @@ pub struct Label {
     pub hash: [u8; 32],
     /// The sample's path inside the corpus. Bytes, because file names need not be UTF-8.
     pub key: Vec<u8>,
+}
+
+/// What a store keeps with a record's bytes. An XOR has no key, and its hash is made by the worker that makes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordLabel {
+    pub record: RecordId,
+    pub size: u64,
+    pub hash: [u8; 32],
+    pub key: Vec<u8>,
+}
+
+impl From<Label> for RecordLabel {
+    fn from(Label { sample, size, hash, key }: Label) -> Self {
+        Self { record: sample.into(), size, hash, key }
+    }
 }
 
 /// A hash of a whole label. It is all that a sender says of a sample that comes from another worker.

@@ -3,6 +3,7 @@
 
 mod bundle;
 mod disk_plan;
+mod ids;
 mod independent;
 mod job;
 mod label;
@@ -26,8 +27,10 @@ mod validation;
 
 pub use bundle::Bundle;
 pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
+use ids::NarrowId;
+pub use ids::{Place, RecordId, SAMPLE_ID_LIMIT, SampleId};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};
-pub use label::{Fingerprint, Label};
+pub use label::{Fingerprint, Label, RecordLabel};
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
@@ -41,11 +44,6 @@ pub use scheme::{
 };
 pub use sizes::SizeProfile;
 pub use validation::validation_part;
-
-/// A sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.
-/// Nearby ids have like sizes, which lets a scheme match sizes without a table of the corpus.
-/// A validation split is ranked by itself, after the training samples.
-pub type SampleId = u32;
 
 /// A worker's position in a [`Membership`].
 pub type WorkerIx = u32;

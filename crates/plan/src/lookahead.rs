@@ -6,7 +6,7 @@
 use smallvec::SmallVec;
 
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, NarrowId, SampleId, Scheme, WorkerIx,
     independent::IndependentShuffle,
     scheme::{distinct, merge_holdings},
     segments::{Segments, link_bytes},
@@ -19,7 +19,7 @@ pub(crate) struct Lookahead {
     shuffle: IndependentShuffle,
     window: u32,
     /// Samples before this one have a window one epoch longer, which uses up a fraction of spare.
-    longer_before: SampleId,
+    longer_before: NarrowId,
     step_segments: Segments,
     layout_segments: Segments,
 }
@@ -41,21 +41,21 @@ impl Lookahead {
         self.window(0)
     }
 
-    fn window(&self, sample: SampleId) -> u32 {
+    fn window(&self, sample: NarrowId) -> u32 {
         self.window + u32::from(sample < self.longer_before)
     }
 
     /// The epochs left of the sample's window, counting `epoch` itself.
-    fn epochs_left(&self, epoch: Epoch, sample: SampleId) -> u32 {
+    fn epochs_left(&self, epoch: Epoch, sample: NarrowId) -> u32 {
         let window = self.window(sample);
         window - ((epoch % u64::from(window)) as u32 + sample % window) % window
     }
 
-    fn window_opens(&self, epoch: Epoch, sample: SampleId) -> bool {
+    fn window_opens(&self, epoch: Epoch, sample: NarrowId) -> bool {
         self.epochs_left(epoch, sample) == self.window(sample)
     }
 
-    fn holders_of(&self, epoch: Epoch, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {
+    fn holders_of(&self, epoch: Epoch, sample: NarrowId) -> SmallVec<[WorkerIx; 8]> {
         let epochs = (0..self.epochs_left(epoch, sample)).map(|due| epoch.wrapping_add(due.into()));
         distinct(epochs.map(|epoch| self.shuffle.owner(epoch, sample)))
     }
@@ -65,7 +65,7 @@ impl Lookahead {
 /// plain send. The window has no say in the slices, so the margin for this can be fitted to the number of
 /// workers.
 fn usable_spare(spec: &JobSpec, members: &Membership) -> f64 {
-    let slice_samples = f64::from(spec.sizes.samples()) / f64::from(members.count());
+    let slice_samples = f64::from(spec.sizes.narrow_samples()) / f64::from(members.count());
     let deviation = (spec.spare * spec.sizes.unevenness() / slice_samples).sqrt();
     spec.spare - (0.6 * deviation).min(spec.spare / 4.0)
 }
@@ -76,11 +76,11 @@ impl Scheme for Lookahead {
     }
 
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
-        self.shuffle.samples(epoch, worker).collect()
+        self.shuffle.samples(epoch, worker).map(SampleId::from).collect()
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample)).collect()
+        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
@@ -88,18 +88,21 @@ impl Scheme for Lookahead {
         for due in 0..=self.window {
             let slice = self.shuffle.samples(epoch.wrapping_add(due.into()), worker);
             let sent = slice.filter(|&sample| due < self.epochs_left(epoch, sample));
-            holdings.extend(sent.map(|sample| Holding { sample, due: Some(due) }));
+            holdings.extend(sent.map(|sample| Holding::of(sample, Some(due))));
         }
         merge_holdings(holdings)
     }
 
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
         let Some(before) = epoch.checked_sub(1) else { return Vec::new() };
-        let held = self.holdings(epoch, worker).into_iter().map(|holding| holding.sample);
+        let held = self
+            .holdings(epoch, worker)
+            .into_iter()
+            .map(|holding| holding.record.greatest_sample() as NarrowId);
         held.filter(|&sample| {
             self.window_opens(epoch, sample) && self.shuffle.owner(before, sample) != worker
         })
-        .map(|sample| Arrival::plain(self.step_segments.of(sample), sample))
+        .map(|sample| Arrival::plain(self.step_segments.of(sample), sample.into()))
         .collect()
     }
 
@@ -110,14 +113,14 @@ impl Scheme for Lookahead {
                 (self.holders_of(epoch, sample), self.shuffle.owner(before, sample));
             receivers.retain(|worker| *worker != last_owner);
             if !receivers.is_empty() {
-                emit(&Group::plain(sample, receivers));
+                emit(&Group::plain(sample.into(), receivers));
             }
         }
     }
 
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
         for sample in self.layout_segments.samples(segment) {
-            emit(sample, &self.holders_of(epoch, sample));
+            emit(sample.into(), &self.holders_of(epoch, sample));
         }
     }
 }

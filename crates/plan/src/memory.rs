@@ -14,7 +14,7 @@ const MOST_COPIES: f64 = 40.0;
 
 impl JobSpec {
     pub fn worker_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
-        let samples = f64::from(self.sizes.samples());
+        let samples = self.sizes.samples() as f64;
         let copies =
             if matches!(stream, Stream::Owners | Stream::Exchange) { 2.0 } else { self.copies(workers) };
         let listed = copies * samples / f64::from(workers);
@@ -24,14 +24,13 @@ impl JobSpec {
 
     pub fn sender_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
         let receivers = if stream == Stream::Everything { workers.into() } else { self.copies(workers) };
-        let queued = f64::from(self.sizes.samples().div_ceil(SEGMENTS));
+        let queued = self.sizes.samples().div_ceil(SEGMENTS.into()) as f64;
         (queued * (QUEUED_SAMPLE_BYTES + 4.0 * receivers) + self.table_bytes(workers)) as u64
     }
 
     /// What a sender needs besides, for a [`ReadingOrder`](crate::ReadingOrder). It is made with a scheme apart.
     pub fn reading_order_bytes(&self, workers: u32) -> u64 {
-        (f64::from(self.sizes.samples()) * (16.0 + 4.0 * self.copies(workers)) + self.table_bytes(workers))
-            as u64
+        (self.sizes.samples() as f64 * (16.0 + 4.0 * self.copies(workers)) + self.table_bytes(workers)) as u64
     }
 
     fn copies(&self, workers: u32) -> f64 {
@@ -45,6 +44,6 @@ impl JobSpec {
     /// Only `structured` keeps tables of the whole corpus.
     fn table_bytes(&self, workers: u32) -> f64 {
         let row_bytes = 80.0 + 12.0 * self.copies(workers).ceil();
-        if self.scheme == SchemeKind::Structured { row_bytes * f64::from(self.sizes.samples()) } else { 0.0 }
+        if self.scheme == SchemeKind::Structured { row_bytes * self.sizes.samples() as f64 } else { 0.0 }
     }
 }

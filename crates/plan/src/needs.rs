@@ -5,15 +5,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
-    Epoch, Group, Mask, ReadingOrder, Receiver, SEGMENTS, SampleId, Scheme, SizeProfile, Stream, WorkerIx,
-    bundle::Bundle,
+    Epoch, Group, Mask, ReadingOrder, Receiver, RecordId, SEGMENTS, SampleId, Scheme, SizeProfile, Stream,
+    WorkerIx, bundle::Bundle,
 };
 
 /// A sample may be resent once in so many epochs. What those bring takes two and a half slices of disk.
 pub(crate) const RESEND_EPOCHS: u32 = 4;
 
-pub(crate) fn resend_segment(sample: SampleId) -> u32 {
-    sample / RESEND_EPOCHS % SEGMENTS
+pub(crate) fn resend_segment(sample: RecordId) -> u32 {
+    (sample.greatest_sample() / u64::from(RESEND_EPOCHS) % u64::from(SEGMENTS)) as u32
 }
 
 /// How one worker departs from the layout. Without faults its lists are empty.
@@ -21,17 +21,17 @@ pub(crate) fn resend_segment(sample: SampleId) -> u32 {
 pub struct Needs {
     pub wanted: Wanted,
     /// Side information that the layout credits it with and that it does not hold. Sorted.
-    pub lacks: Vec<SampleId>,
+    pub lacks: Vec<RecordId>,
     /// Copies that its disk had no room for, and that a step is to bring again. In the order of their segments.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub resends: Vec<SampleId>,
+    pub resends: Vec<RecordId>,
 }
 
 /// Which of the samples that the stream offers it the worker will take. The list is sorted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wanted {
-    AllBut(Vec<SampleId>),
-    Only(Vec<SampleId>),
+    AllBut(Vec<RecordId>),
+    Only(Vec<RecordId>),
 }
 
 impl Needs {
@@ -42,13 +42,13 @@ impl Needs {
 
     pub fn memory_bytes(&self) -> u64 {
         let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &self.wanted;
-        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<SampleId>()) as u64
+        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<RecordId>()) as u64
     }
 
-    pub fn wants(&self, sample: SampleId) -> bool {
+    pub fn wants(&self, record: impl Into<RecordId>) -> bool {
         match &self.wanted {
-            Wanted::AllBut(skipped) => skipped.binary_search(&sample).is_err(),
-            Wanted::Only(wanted) => wanted.binary_search(&sample).is_ok(),
+            Wanted::AllBut(skipped) => skipped.binary_search(&record.into()).is_err(),
+            Wanted::Only(wanted) => wanted.binary_search(&record.into()).is_ok(),
         }
     }
 
@@ -59,7 +59,7 @@ impl Needs {
         };
         Receiver {
             worker: receiver.worker,
-            holds: keep(receiver.holds, &|sample| self.lacks.binary_search(&sample).is_err()),
+            holds: keep(receiver.holds, &|sample| self.lacks.binary_search(&sample.into()).is_err()),
             wants: keep(receiver.wants, &|sample| self.wants(sample)),
         }
     }
@@ -130,10 +130,9 @@ impl StorageMap {
             }),
             Stream::Exchange => {}
             Stream::Everything => {
-                let edge =
-                    |segment| u64::from(self.sizes.samples()) * u64::from(segment) / u64::from(SEGMENTS);
+                let edge = |segment| self.sizes.samples() * u64::from(segment) / u64::from(SEGMENTS);
                 for sample in edge(segment)..edge(segment + 1) {
-                    emit(self.plain(sample as SampleId, 0..self.needs.len() as WorkerIx));
+                    emit(self.plain(sample, 0..self.needs.len() as WorkerIx));
                 }
             }
             Stream::Rest => {}
@@ -166,7 +165,12 @@ impl StorageMap {
         for (worker, Needs { resends, .. }) in (0..).zip(&self.needs) {
             let from = &resends[resends.partition_point(|&sample| resend_segment(sample) < segment)..];
             let within = from.iter().take_while(|&&sample| resend_segment(sample) == segment);
-            asked.extend(within.filter(|&&it| it < self.sizes.samples()).map(|&sample| (sample, worker)));
+            asked.extend(
+                within
+                    .filter_map(|it| it.sample())
+                    .filter(|&it| it < self.sizes.samples())
+                    .map(|sample| (sample, worker)),
+            );
         }
         asked.sort_unstable();
         asked.dedup();
@@ -287,7 +291,7 @@ mod tests {
     fn a_receiver_that_holds_nothing_costs_one_plain_packet() {
         let mut map = map(Needs::NO_EXCEPTIONS);
         assert_eq!(map.adapt(&ring()).unwrap().packets.len(), 2);
-        map.set(0, Needs { lacks: vec![10], ..Needs::NO_EXCEPTIONS });
+        map.set(0, Needs { lacks: vec![10.into()], ..Needs::NO_EXCEPTIONS });
         let sent = map.adapt(&ring()).unwrap();
         assert_eq!((sent.packets.len(), sent.receivers.len()), (3, 6));
         assert_eq!(peel(0, &sent.packets, |_, _| {}), 0b111);
@@ -297,7 +301,7 @@ mod tests {
     fn a_lone_want_is_sent_plain_and_no_want_sends_nothing() {
         let mut map = map(Needs::NOTHING);
         assert_eq!(map.adapt(&ring()), None);
-        map.set(3, Needs { wanted: Wanted::Only(vec![12]), ..Needs::NOTHING });
+        map.set(3, Needs { wanted: Wanted::Only(vec![12.into()]), ..Needs::NOTHING });
         let plain = Broadcast { samples: smallvec![12], packets: smallvec![1], receivers: smallvec![3] };
         assert_eq!(map.adapt(&ring()), Some(plain));
     }

@@ -6,7 +6,9 @@ use std::{mem, ops::Range, thread};
 
 use smallvec::SmallVec;
 
-use crate::{Epoch, JobSpec, Membership, SEGMENTS, SampleId, SchemeKind, WorkerIx, in_training_order};
+use crate::{
+    Epoch, JobSpec, Membership, NarrowId, SEGMENTS, SampleId, SchemeKind, WorkerIx, in_training_order,
+};
 
 const SAMPLES_A_THREAD: u32 = 1 << 20;
 const MOST_THREADS: u32 = 8;
@@ -20,14 +22,14 @@ pub struct ReadingOrder {
 #[derive(Clone, Default)]
 struct OwnedSamples {
     /// In training order, each with the start of its list in `copies`.
-    samples: Vec<(SampleId, u32)>,
+    samples: Vec<(NarrowId, u32)>,
     /// For each sample, the number of its other holders and then those.
     copies: Vec<u16>,
 }
 
 impl OwnedSamples {
     fn push(&mut self, sample: SampleId, others: &[WorkerIx]) {
-        self.samples.push((sample, self.next_start()));
+        self.samples.push((sample as NarrowId, self.next_start()));
         self.copies.push(others.len() as u16);
         self.copies.extend(others.iter().map(|&worker| worker as u16));
     }
@@ -51,7 +53,7 @@ impl ReadingOrder {
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         // Each thread has a scheme of its own, and that of `structured` is as large as the corpus.
         let most = if spec.scheme == SchemeKind::Structured { 1 } else { cores.min(MOST_THREADS) };
-        let threads = spec.sizes.samples().div_ceil(SAMPLES_A_THREAD).clamp(1, most);
+        let threads = spec.sizes.narrow_samples().div_ceil(SAMPLES_A_THREAD).clamp(1, most);
         Self::on_threads(spec, members, epoch, 1 << threads.ilog2())
     }
 
@@ -95,7 +97,7 @@ impl ReadingOrder {
                 let Some(&(sample, start)) = part.get(turn) else { continue };
                 let list = &slice.copies[start as usize..];
                 let others = list[1..=usize::from(list[0])].iter().map(|&worker| worker.into());
-                emit(sample, &[owner].into_iter().chain(others).collect::<SmallVec<[WorkerIx; 8]>>());
+                emit(sample.into(), &[owner].into_iter().chain(others).collect::<SmallVec<[WorkerIx; 8]>>());
             }
         }
     }
@@ -128,7 +130,7 @@ mod tests {
 
     #[test]
     fn the_number_of_threads_has_no_say() {
-        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(5000, |sample| sample.into()));
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(5000, |sample| sample));
         let [one, four] = [1, 4].map(|threads| {
             let order = ReadingOrder::on_threads(&spec, &Membership::numbered(7).unwrap(), 9, threads);
             let mut stream = Vec::new();

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Epoch, SampleId, WorkerIx};
+use crate::{Epoch, RecordId, SampleId, WorkerIx};
 
 /// What the senders broadcast to bring the workers to an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub trait Scheme: Send {
     /// What `worker` trains on in `epoch`, in no particular order: its holdings that are due now.
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
         let owned = self.holdings(epoch, worker).into_iter().filter(|holding| holding.due == Some(0));
-        owned.map(|holding| holding.sample).collect()
+        owned.filter_map(|holding| holding.record.sample()).collect()
     }
 
     /// The length of each worker's slice, which is the same in every epoch.
@@ -86,7 +86,7 @@ pub trait Scheme: Send {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LastUse {
-    pub sample: SampleId,
+    pub record: RecordId,
     /// In the step to the epoch that is this much later.
     pub epochs: u32,
     pub segment: u32,
@@ -94,18 +94,22 @@ pub struct LastUse {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Holding {
-    pub sample: SampleId,
+    pub record: RecordId,
     /// Epochs until the worker next needs it, to train on or to decode with; 0 means that it is in the
     /// slice. `None` is a copy kept indefinitely, which no later step would replace if it were lost.
     pub due: Option<u32>,
 }
 
-/// Keeps each sample once, with its earliest need.
+impl Holding {
+    pub fn of(sample: impl Into<SampleId>, due: Option<u32>) -> Self {
+        Self { record: sample.into().into(), due }
+    }
+}
+
+/// Keeps each record once, with its earliest need.
 pub(crate) fn merge_holdings(mut holdings: Vec<Holding>) -> Vec<Holding> {
-    holdings.sort_unstable_by_key(|holding| {
-        u64::from(holding.sample) << 32 | u64::from(holding.due.unwrap_or(u32::MAX))
-    });
-    holdings.dedup_by_key(|holding| holding.sample);
+    holdings.sort_unstable_by_key(|holding| (holding.record, holding.due.unwrap_or(u32::MAX)));
+    holdings.dedup_by_key(|holding| holding.record);
     holdings
 }
 
@@ -129,15 +133,15 @@ pub fn chain(samples: usize) -> impl Iterator<Item = Mask> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrival {
     pub segment: u32,
-    pub wants: SmallVec<[SampleId; 4]>,
+    pub wants: SmallVec<[RecordId; 2]>,
     /// The side information that decodes them.
-    pub uses: SmallVec<[SampleId; 4]>,
+    pub uses: SmallVec<[RecordId; 2]>,
 }
 
 impl Arrival {
     /// One sample, sent uncoded.
     pub fn plain(segment: u32, sample: SampleId) -> Self {
-        Self { segment, wants: smallvec![sample], uses: smallvec![] }
+        Self { segment, wants: smallvec![sample.into()], uses: smallvec![] }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{SEGMENTS, SampleId, SizeProfile, search::first_where};
+use crate::{NarrowId, SEGMENTS, SizeProfile, search::first_where};
 
 /// About what a sample costs on the link besides its bytes. It also spreads empty samples evenly.
 pub(crate) const HEADER_BYTES: u64 = 64;
@@ -18,7 +18,7 @@ const EARLY_DENSITY: u16 = 3;
 /// worker more for each byte than large ones, so every stretch of the stream gets some of both.
 pub(crate) struct Segments {
     /// Descending: the range of rank `r` is `bounds[r + 1]..bounds[r]`.
-    bounds: Vec<SampleId>,
+    bounds: Vec<NarrowId>,
     rank_of_segment: Vec<u16>,
     segment_of_rank: Vec<u16>,
 }
@@ -30,8 +30,8 @@ impl Segments {
     }
 
     /// Cuts a stream that spends `weight_before` on all samples before an id. That must not decrease.
-    pub fn weighted(sizes: &SizeProfile, weight_before: impl Fn(SampleId) -> f64) -> Self {
-        let samples = sizes.samples();
+    pub fn weighted(sizes: &SizeProfile, weight_before: impl Fn(NarrowId) -> f64) -> Self {
+        let samples = sizes.narrow_samples();
         let total = weight_before(samples);
         let bound = |rank: u32| {
             let target = total * f64::from(SEGMENTS - rank) / f64::from(SEGMENTS);
@@ -40,13 +40,13 @@ impl Segments {
         let bounds: Vec<_> = [samples].into_iter().chain((1..=SEGMENTS).map(bound)).collect();
 
         let mean_bytes = sizes.bytes() / u64::from(samples);
-        let huge =
-            bounds[1..].partition_point(|&first| sizes.estimate(first) / HUGE_SIZE_FACTOR > mean_bytes);
+        let huge = bounds[1..]
+            .partition_point(|&first| sizes.estimate(u64::from(first)) / HUGE_SIZE_FACTOR > mean_bytes);
         Self::in_order(bounds, ranks_in_order((huge as u16).min(SEGMENTS as u16 / 4)))
     }
 
     /// The same ranges, with those that end by `end` brought forward into the first part of the stream.
-    pub fn bringing_forward(self, end: SampleId) -> Self {
+    pub fn bringing_forward(self, end: NarrowId) -> Self {
         let Self { bounds, mut rank_of_segment, segment_of_rank } = self;
         rank_of_segment.sort_by_key(|&rank| {
             let segment = segment_of_rank[usize::from(rank)];
@@ -55,7 +55,7 @@ impl Segments {
         Self::in_order(bounds, rank_of_segment)
     }
 
-    fn in_order(bounds: Vec<SampleId>, rank_of_segment: Vec<u16>) -> Self {
+    fn in_order(bounds: Vec<NarrowId>, rank_of_segment: Vec<u16>) -> Self {
         let mut segment_of_rank = vec![0; SEGMENTS as usize];
         for (segment, &rank) in (0..).zip(&rank_of_segment) {
             segment_of_rank[usize::from(rank)] = segment;
@@ -63,12 +63,12 @@ impl Segments {
         Self { bounds, rank_of_segment, segment_of_rank }
     }
 
-    pub fn samples(&self, segment: u32) -> Range<SampleId> {
+    pub fn samples(&self, segment: u32) -> Range<NarrowId> {
         let rank = usize::from(self.rank_of_segment[segment as usize]);
         self.bounds[rank + 1]..self.bounds[rank]
     }
 
-    pub fn of(&self, sample: SampleId) -> u32 {
+    pub fn of(&self, sample: NarrowId) -> u32 {
         self.segment_of_rank[self.bounds.partition_point(|&bound| bound > sample) - 1].into()
     }
 }
@@ -84,7 +84,7 @@ fn ranks_in_order(leading: u16) -> Vec<u16> {
 }
 
 /// The cost of sending each of `samples` once.
-pub(crate) fn link_bytes(sizes: &SizeProfile, samples: Range<SampleId>) -> f64 {
+pub(crate) fn link_bytes(sizes: &SizeProfile, samples: Range<NarrowId>) -> f64 {
     (samples.len() as u64 * HEADER_BYTES + sizes.estimate_range(samples)) as f64
 }
 

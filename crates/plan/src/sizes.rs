@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SampleId, search::first_where};
+use crate::{NarrowId, RecordId, SAMPLE_ID_LIMIT, SampleId, search::first_where};
 
 /// The most runs in a valid profile. Each starts a sixteenth above the last, so fewer reach any size.
 const MAX_RUNS: usize = 1024;
@@ -39,7 +39,7 @@ struct Run {
 
 impl SizeProfile {
     /// `size` must not decrease as the id grows.
-    pub fn of(samples: u32, size: impl Fn(SampleId) -> u64) -> Self {
+    pub fn of(samples: u64, size: impl Fn(SampleId) -> u64) -> Self {
         let (mut runs, mut bytes) = (Vec::<Run>::new(), 0);
         for sample in 0..samples {
             let size = size(sample);
@@ -78,7 +78,7 @@ impl SizeProfile {
     }
 
     /// Of the training samples and the validation split.
-    pub fn all_samples(&self) -> u32 {
+    pub fn all_samples(&self) -> u64 {
         self.validation_ids().end
     }
 
@@ -109,7 +109,12 @@ impl SizeProfile {
         Self::of_runs(runs.clone())
     }
 
-    pub fn samples(&self) -> u32 {
+    /// For a scheme without readers.
+    pub(crate) fn narrow_samples(&self) -> NarrowId {
+        self.samples().try_into().expect("a valid job without readers has fewer than 2^32 samples")
+    }
+
+    pub fn samples(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.end)
     }
 
@@ -129,7 +134,7 @@ impl SizeProfile {
 
     fn least_slice(&self, workers: u32) -> u64 {
         let smallest = self.runs.iter().map(|run| run.smallest).min().unwrap_or(0);
-        let fullest = smallest.saturating_mul(self.samples().div_ceil(workers).into());
+        let fullest = smallest.saturating_mul(self.samples().div_ceil(workers.into()));
         self.bytes().div_ceil(workers.into()).max(self.largest()).max(fullest)
     }
 
@@ -145,24 +150,25 @@ impl SizeProfile {
     /// Four standard deviations and the largest sample above the mean, unless even the largest samples together
     /// take less.
     fn ample_slice(&self, workers: u32) -> u64 {
-        let (samples, count) = (self.samples(), self.samples().div_ceil(workers));
-        let mean = self.bytes() as f64 / f64::from(samples.max(1));
-        let deviation = mean * (f64::from(count) * (self.unevenness() - 1.0)).sqrt();
-        let likely = (mean * f64::from(count.saturating_sub(1)) + 4.0 * deviation) as u64;
+        let (samples, count) = (self.samples(), self.samples().div_ceil(workers.into()));
+        let mean = self.bytes() as f64 / samples.max(1) as f64;
+        let deviation = mean * (count as f64 * (self.unevenness() - 1.0)).sqrt();
+        let likely = (mean * count.saturating_sub(1) as f64 + 4.0 * deviation) as u64;
         let heaviest = self.estimate_range(samples - count..samples);
         likely.saturating_add(self.largest()).min(heaviest).max(self.least_slice(workers))
     }
 
-    /// The least and the most that the sample's size can be.
-    pub fn bounds(&self, sample: SampleId) -> (u64, u64) {
-        let (runs, sample) = self.split_of(sample);
+    /// The least and the most that a sample's size can be. An XOR goes by its greatest sample, and can be longer only
+    /// where samples are compressed.
+    pub fn bounds(&self, record: impl Into<RecordId>) -> (u64, u64) {
+        let (runs, sample) = self.split_of(record.into().greatest_sample());
         let run = runs.get(runs.partition_point(|run| run.end <= sample));
         run.map_or((0, 0), |run| (run.smallest, run.largest))
     }
 
     /// The mean size of the sample's run, which without compression is within a sixteenth of its own.
-    pub fn estimate(&self, sample: SampleId) -> u64 {
-        let (runs, sample) = self.split_of(sample);
+    pub fn estimate(&self, record: impl Into<RecordId>) -> u64 {
+        let (runs, sample) = self.split_of(record.into().greatest_sample());
         bytes_before(runs, sample.saturating_add(1)) - bytes_before(runs, sample)
     }
 
@@ -171,14 +177,14 @@ impl SizeProfile {
         sample.checked_sub(self.samples()).map_or((&self.runs, sample), |number| (&self.validation, number))
     }
 
-    pub fn estimate_range(&self, samples: Range<SampleId>) -> u64 {
-        bytes_before(&self.runs, samples.end) - bytes_before(&self.runs, samples.start)
+    pub fn estimate_range(&self, samples: Range<impl Into<SampleId>>) -> u64 {
+        bytes_before(&self.runs, samples.end.into()) - bytes_before(&self.runs, samples.start.into())
     }
 
     /// How many of the smallest samples it takes to make up `fraction` of all bytes.
-    pub(crate) fn smallest_making_up(&self, fraction: f64) -> SampleId {
-        first_where(0..self.samples(), |end| {
-            bytes_before(&self.runs, end) as f64 >= fraction * self.bytes() as f64
+    pub(crate) fn smallest_making_up(&self, fraction: f64) -> NarrowId {
+        first_where(0..self.narrow_samples(), |end| {
+            bytes_before(&self.runs, end.into()) as f64 >= fraction * self.bytes() as f64
         })
     }
 
@@ -187,23 +193,32 @@ impl SizeProfile {
         let first = self.runs.partition_point(|run| run.end <= within.start);
         (first..self.runs.len()).map_while(move |index| {
             let (before, run) = (run_before(&self.runs, index), self.runs[index]);
-            let mean = (run.bytes_to_end - before.bytes_to_end) as f64 / f64::from(run.end - before.end);
+            let mean = (run.bytes_to_end - before.bytes_to_end) as f64 / (run.end - before.end) as f64;
             let samples = before.end.max(within.start)..run.end.min(within.end);
             (!samples.is_empty()).then_some((samples, mean))
         })
     }
 
+    /// As [`Self::runs`], for a scheme without readers.
+    pub(crate) fn narrow_runs(
+        &self,
+        within: Range<NarrowId>,
+    ) -> impl Iterator<Item = (Range<NarrowId>, f64)> {
+        let runs = self.runs(within.start.into()..within.end.into());
+        runs.map(|(run, size)| (run.start as NarrowId..run.end as NarrowId, size))
+    }
+
     /// The mean squared size over the squared mean size: 1 for equal sizes, and more the more they vary.
     pub(crate) fn unevenness(&self) -> f64 {
         let squares: f64 =
-            self.runs(0..self.samples()).map(|(run, size)| run.len() as f64 * size * size).sum();
+            self.runs(0..self.samples()).map(|(run, size)| (run.end - run.start) as f64 * size * size).sum();
         let bytes = self.bytes().max(1) as f64;
-        (squares * f64::from(self.samples()) / (bytes * bytes)).max(1.0)
+        (squares * self.samples() as f64 / (bytes * bytes)).max(1.0)
     }
 
     /// The standard deviation of the weight of a slice that is drawn at random, as a share of its mean.
     pub fn slice_deviation(&self, workers: u32) -> f64 {
-        ((self.unevenness() - 1.0) * f64::from(workers) / f64::from(self.samples())).sqrt()
+        ((self.unevenness() - 1.0) * f64::from(workers) / self.samples() as f64).sqrt()
     }
 
     /// Whether a profile that came from a peer or a file is safe to use.
@@ -212,8 +227,9 @@ impl SizeProfile {
         self.has_valid_runs()
             && uncompressed.has_valid_runs()
             && uncompressed.samples() == self.samples()
+            && split.samples() <= NarrowId::MAX.into()
             && (split.runs.is_empty() || split.has_valid_runs())
-            && self.samples().checked_add(split.samples()).is_some()
+            && self.samples().checked_add(split.samples()).is_some_and(|all| all < SAMPLE_ID_LIMIT)
     }
 
     fn has_valid_runs(&self) -> bool {

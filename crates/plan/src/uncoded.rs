@@ -1,7 +1,7 @@
 //! The baseline: no side information, and every sample that changes owner is sent plain.
 
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, NarrowId, SampleId, Scheme, WorkerIx,
     independent::IndependentShuffle, segments::Segments,
 };
 
@@ -22,11 +22,11 @@ impl Scheme for Uncoded {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample)).collect()
+        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
-        self.shuffle.samples(epoch, worker).map(|sample| Holding { sample, due: Some(0) }).collect()
+        self.shuffle.samples(epoch, worker).map(|sample| Holding::of(sample, Some(0))).collect()
     }
 
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Arrival> {
@@ -34,7 +34,7 @@ impl Scheme for Uncoded {
         self.shuffle
             .samples(epoch, worker)
             .filter(|&sample| self.shuffle.owner(before, sample) != worker)
-            .map(|sample| Arrival::plain(self.segments.of(sample), sample))
+            .map(|sample| Arrival::plain(self.segments.of(sample), sample.into()))
             .collect()
     }
 
@@ -43,14 +43,14 @@ impl Scheme for Uncoded {
         for sample in self.segments.samples(segment) {
             let owner = self.shuffle.owner(epoch, sample);
             if owner != self.shuffle.owner(before, sample) {
-                emit(&Group::plain(sample, [owner]));
+                emit(&Group::plain(sample.into(), [owner]));
             }
         }
     }
 
     fn holders(&mut self, epoch: Epoch, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
         for sample in self.segments.samples(segment) {
-            emit(sample, &[self.shuffle.owner(epoch, sample)]);
+            emit(sample.into(), &[self.shuffle.owner(epoch, sample)]);
         }
     }
 }

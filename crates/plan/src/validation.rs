@@ -13,11 +13,11 @@ use crate::{
 pub fn validation_part(sizes: &SizeProfile, members: &Membership, worker: &str) -> Vec<SampleId> {
     let ids = sizes.validation_ids();
     let Some(worker) = members.index_of(worker).filter(|_| !ids.is_empty()) else { return Vec::new() };
-    let samples = ids.len() as u32;
+    let samples = (ids.end - ids.start) as u32;
     let mut seats = Vec::from_iter(Seats::new(0, members, [Stratum::uncut(0..samples, 1)]).of(worker));
     seats.sort_unstable();
     let shuffle = Permutation::new(RandomKey::new(0, "validation"), samples);
-    seats.into_iter().map(|seat| ids.start + shuffle.forward(seat)).collect()
+    seats.into_iter().map(|seat| ids.start + SampleId::from(shuffle.forward(seat))).collect()
 }
 
 #[cfg(test)]
@@ -26,7 +26,7 @@ mod tests {
 
     use super::*;
 
-    fn parts(samples: u32, workers: usize) -> Vec<Vec<SampleId>> {
+    fn parts(samples: u64, workers: usize) -> Vec<Vec<SampleId>> {
         let sizes = SizeProfile::of(7, |_| 1).with_validation(SizeProfile::of(samples, |_| 1));
         let part =
             |number| validation_part(&sizes, &Membership::numbered(workers).unwrap(), &format!("w{number}"));

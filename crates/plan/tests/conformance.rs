@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, ReadingOrder, SEGMENTS,
-    SampleId, Scheme, SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
+    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, ReadingOrder, RecordId,
+    SEGMENTS, SampleId, Scheme, SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
 };
 
 type Disk = BTreeSet<SampleId>;
@@ -66,12 +66,15 @@ impl Job {
         let mut sliced = 0;
         for (worker, disk) in (0..).zip(&disks) {
             let holdings = self.holdings(epoch, worker);
-            assert!(holdings.iter().map(|holding| &holding.sample).eq(disk), "epoch {epoch}");
+            assert!(holdings.iter().map(|holding| &holding.record).eq(disk), "epoch {epoch}");
             let slice = self.slice(epoch, worker);
             assert!(slice.iter().all(|sample| owners[sample] == worker));
             let due_now = holdings.iter().filter(|holding| holding.due == Some(0));
-            assert!(due_now.map(|holding| holding.sample).eq(Disk::from_iter(slice.iter().copied())));
-            assert!((samples / workers..=samples.div_ceil(workers)).contains(&(slice.len() as u32)));
+            assert!(due_now.map(|holding| holding.record).eq(Disk::from_iter(slice.iter().copied())));
+            assert!(
+                (samples / u64::from(workers)..=samples.div_ceil(workers.into()))
+                    .contains(&(slice.len() as u64))
+            );
             sliced += slice.len();
         }
         assert_eq!(sliced, samples as usize);
@@ -123,13 +126,13 @@ impl Job {
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
         let mut holdings = self.scheme.holdings(epoch, worker);
-        holdings.sort_by_key(|holding| holding.sample);
+        holdings.sort_by_key(|holding| holding.record);
         holdings
     }
 
     fn arrivals(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<(u32, Disk, Disk)> {
-        let as_sets =
-            |Arrival { segment, wants, uses }| (segment, Disk::from_iter(wants), Disk::from_iter(uses));
+        let samples = |records: &[RecordId]| Disk::from_iter(records.iter().map(|it| it.sample().unwrap()));
+        let as_sets = |Arrival { segment, wants, uses }| (segment, samples(&wants), samples(&uses));
         let mut arrivals: Vec<_> = self.scheme.arrivals(epoch, worker).into_iter().map(as_sets).collect();
         arrivals.sort();
         arrivals
@@ -156,12 +159,12 @@ fn peel(group: &Group, mut known: Mask) -> Mask {
 }
 
 fn equal(samples: u32) -> SizeProfile {
-    SizeProfile::of(samples, |_| 16_000)
+    SizeProfile::of(samples.into(), |_| 16_000)
 }
 
 /// From empty to a few megabytes.
 fn uneven(samples: u32) -> SizeProfile {
-    SizeProfile::of(samples, |sample| (18.0 * f64::from(sample) / f64::from(samples) - 3.0).exp() as u64)
+    SizeProfile::of(samples.into(), |sample| (18.0 * sample as f64 / f64::from(samples) - 3.0).exp() as u64)
 }
 
 #[test]
@@ -273,9 +276,9 @@ fn schemes_of_the_independent_shuffle_deliver_the_same_slices() {
 
 #[test]
 fn slices_do_not_depend_on_how_well_samples_compress() {
-    let size = |sample: SampleId| 500 + u64::from(sample).pow(2) / 300;
+    let size = |sample: SampleId| 500 + sample.pow(2) / 300;
     let uncompressed = SizeProfile::of(3000, size);
-    let stored_size = |sample| size(sample) / (1 + u64::from(sample) * 7919 % 5);
+    let stored_size = |sample| size(sample) / (1 + sample * 7919 % 5);
     let compressed = uncompressed.clone().compressed(stored_size);
     assert!(compressed.is_valid());
     assert_eq!(compressed.bytes(), (0..3000).map(stored_size).sum::<u64>());

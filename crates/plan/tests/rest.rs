@@ -12,7 +12,7 @@ const EPOCH: u64 = 5;
 type Slices = BTreeMap<String, Vec<SampleId>>;
 
 fn spec(scheme: SchemeKind, samples: u32) -> JobSpec {
-    let sizes = SizeProfile::of(samples, |sample| 100 + u64::from(sample).pow(2) / 50);
+    let sizes = SizeProfile::of(samples.into(), |sample| 100 + sample.pow(2) / 50);
     JobSpec { seed: 7, ..JobSpec::of_sizes(scheme, 2.0, sizes) }
 }
 
@@ -51,7 +51,7 @@ proptest! {
             let slices = slices(&spec, checkpoint.as_ref(), &members);
             let mut all = [&trained[..], &slices.values().flatten().copied().collect::<Vec<_>>()].concat();
             all.sort_unstable();
-            prop_assert!(all.into_iter().eq(0..samples));
+            prop_assert!(all.into_iter().eq(0..samples.into()));
 
             let (rest, workers) = (samples as usize - trained.len(), slices.len());
             prop_assert!(slices.values().all(|slice| (rest / workers..=rest.div_ceil(workers)).contains(&slice.len())));

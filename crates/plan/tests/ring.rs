@@ -12,12 +12,12 @@ fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
 }
 
 fn equal() -> SizeProfile {
-    SizeProfile::of(SAMPLES, |_| 125_000)
+    SizeProfile::of(SAMPLES.into(), |_| 125_000)
 }
 
 /// Spread evenly over a factor of a thousand, on a logarithmic scale.
 fn uneven() -> SizeProfile {
-    SizeProfile::of(SAMPLES, |sample| (1e3 * 1e3f64.powf(f64::from(sample) / f64::from(SAMPLES))) as u64)
+    SizeProfile::of(SAMPLES.into(), |sample| (1e3 * 1e3f64.powf(sample as f64 / f64::from(SAMPLES))) as u64)
 }
 
 fn planner(spec: &JobSpec) -> Box<dyn Scheme> {
@@ -42,7 +42,7 @@ fn measure(spec: &JobSpec) -> impl Iterator<Item = (f64, f64, f64)> {
         let sent: u64 =
             (0..SEGMENTS).map(|segment| segment_bytes(&mut *planner, &spec.sizes, epoch, segment)).sum();
         let held = |worker| {
-            planner.holdings(epoch, worker).iter().map(|held| spec.sizes.estimate(held.sample)).sum::<u64>()
+            planner.holdings(epoch, worker).iter().map(|held| spec.sizes.estimate(held.record)).sum::<u64>()
                 as f64
         };
         let disks: Vec<f64> = (0..WORKERS).map(held).collect();
@@ -65,7 +65,11 @@ fn the_fewer_the_samples_the_later_the_first_restart() {
         first_restarts(&spec).into_iter().min().unwrap()
     };
     for (samples, earliest) in [(100, 16_384), (SAMPLES, 9_320), (1 << 18, 2_048), (18_000_000, 1_024)] {
-        assert!((earliest..earliest + 1_024).contains(&first(samples)), "{samples}: {}", first(samples));
+        assert!(
+            (earliest..earliest + 1_024).contains(&first(samples.into())),
+            "{samples}: {}",
+            first(samples.into())
+        );
     }
 }
 
@@ -145,14 +149,14 @@ fn one_worker_leaving_moves_under_two_percent() {
 fn a_copy_is_due_when_it_is_next_trained_on_or_decoded_with() {
     for kind in [SchemeKind::Ring, SchemeKind::Lookahead] {
         let mut planner = planner(&spec(kind, 2.0, equal()));
-        let mut needed = |epoch| -> Vec<u32> {
+        let mut needed = |epoch| -> Vec<_> {
             let owned = planner.holdings(epoch, 0).into_iter().filter(|held| held.due == Some(0));
             let used = planner.arrivals(epoch, 0).into_iter().flat_map(|arrival| arrival.uses);
-            owned.map(|held| held.sample).chain(used).collect()
+            owned.map(|held| held.record).chain(used).collect()
         };
         let later: Vec<_> = (6..14).map(&mut needed).collect();
         for held in planner.holdings(5, 0).into_iter().filter(|held| held.due != Some(0)) {
-            let next = (1..).zip(&later).find(|(_, needed)| needed.contains(&held.sample));
+            let next = (1..).zip(&later).find(|(_, needed)| needed.contains(&held.record));
             assert_eq!(held.due, next.map(|(due, _)| due), "{kind}");
         }
     }
@@ -165,14 +169,14 @@ fn samples_leave_the_disk_when_they_were_said_to() {
         let (holdings, last_uses) = (planner.holdings(5, 0), planner.last_uses(Stream::Fill, 5, 0));
         let arriving: Vec<_> = planner.arrivals(5, 0).into_iter().flat_map(|it| it.wants).collect();
         let of_step = planner.last_uses(Stream::Step, 5, 0);
-        assert!(last_uses.iter().all(|it| !arriving.contains(&it.sample) || of_step.contains(it)));
+        assert!(last_uses.iter().all(|it| !arriving.contains(&it.record) || of_step.contains(it)));
         let mut as_said = 0;
         for &holding in &holdings {
-            let last_use = last_uses.iter().find(|it| it.sample == holding.sample);
+            let last_use = last_uses.iter().find(|it| it.record == holding.record);
             let gone = 5 + u64::from(last_use.map_or(holding.due.unwrap() + 1, |it| it.epochs));
-            let mut holds = |epoch| planner.holdings(epoch, 0).iter().any(|it| it.sample == holding.sample);
+            let mut holds = |epoch| planner.holdings(epoch, 0).iter().any(|it| it.record == holding.record);
             let leaves = holds(gone - 1) && !holds(gone);
-            let arrival = planner.arrivals(gone, 0).into_iter().find(|it| it.uses.contains(&holding.sample));
+            let arrival = planner.arrivals(gone, 0).into_iter().find(|it| it.uses.contains(&holding.record));
             as_said += usize::from(leaves && arrival.map(|it| it.segment) == last_use.map(|it| it.segment));
         }
         // The rest are those that pass between two seats of this one worker.

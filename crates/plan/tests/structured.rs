@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reshuffle_plan::{Epoch, JobSpec, Membership, SEGMENTS, Scheme, SchemeKind, SizeProfile, scheme};
 
 fn structured(workers: usize, samples: u32, spare: f64) -> Box<dyn Scheme> {
-    let sizes = SizeProfile::of(samples, |_| 16_000);
+    let sizes = SizeProfile::of(samples.into(), |_| 16_000);
     let spec = JobSpec::of_sizes(SchemeKind::Structured, spare, sizes);
     scheme(&spec, &Membership::numbered(workers).unwrap())
 }
@@ -18,8 +18,8 @@ fn packets(scheme: &mut dyn Scheme, epoch: Epoch) -> usize {
     packets
 }
 
-fn disk(scheme: &mut dyn Scheme, epoch: Epoch, worker: u32) -> BTreeSet<u32> {
-    scheme.holdings(epoch, worker).iter().map(|holding| holding.sample).collect()
+fn disk(scheme: &mut dyn Scheme, epoch: Epoch, worker: u32) -> BTreeSet<u64> {
+    scheme.holdings(epoch, worker).iter().map(|holding| holding.record.sample().unwrap()).collect()
 }
 
 #[test]

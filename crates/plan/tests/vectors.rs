@@ -9,7 +9,7 @@ fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
     JobSpec { seed: 42, ..JobSpec::of_sizes(scheme, spare, sizes) }
 }
 
-fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u32>> {
+fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u64>> {
     let mut scheme = scheme(spec, members);
     (0..members.count()).map(|worker| slice(&mut *scheme, spec, members, epoch, worker)).collect()
 }
@@ -24,12 +24,12 @@ fn hashed(slices: impl std::fmt::Debug) -> String {
     blake3::hash(format!("{slices:?}").as_bytes()).to_hex()[..16].to_owned()
 }
 
-fn equal(samples: u32) -> SizeProfile {
+fn equal(samples: u64) -> SizeProfile {
     SizeProfile::of(samples, |_| 1_000)
 }
 
-fn uneven(samples: u32) -> SizeProfile {
-    SizeProfile::of(samples, |sample| 10_000_000 / u64::from(samples + 10 - sample))
+fn uneven(samples: u64) -> SizeProfile {
+    SizeProfile::of(samples, |sample| 10_000_000 / (samples + 10 - sample))
 }
 
 /// Whoever pins other slices below must change this too.

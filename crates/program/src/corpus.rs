@@ -156,7 +156,7 @@ impl CorpusSpec {
 
 /// The size of the validation split, if there is one.
 pub fn describe_validation(sizes: &SizeProfile) -> Option<String> {
-    let samples = sizes.validation_ids().len();
+    let samples = sizes.validation_ids().count();
     (samples > 0).then(|| {
         format!(
             "{samples} more samples ({}) are held out for validation",

@@ -237,7 +237,7 @@ pub struct CorpusFlags {
     selection: SelectionFlags,
     /// Generate this many samples of incompressible content
     #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude"])]
-    pub samples: Option<u32>,
+    pub samples: Option<u64>,
     /// Their mean size
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     pub sample_size: Option<u64>,

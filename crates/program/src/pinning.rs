@@ -104,7 +104,7 @@ pub struct LostManifest<'a> {
     /// The one that the job began with.
     pub selection: &'a Selection,
     /// Those for validation included.
-    pub samples: u32,
+    pub samples: u64,
     pub is_the_jobs: &'a dyn Fn(&Manifest) -> bool,
 }
 

@@ -38,7 +38,7 @@ struct Worker(client::Worker);
 
 /// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes, and
 /// their depths in the keys of training and validation samples)
-type Job = (String, u32, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
+type Job = (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
 
 #[pymethods]
 impl Worker {
@@ -137,7 +137,7 @@ impl Slice {
     }
 
     #[getter]
-    fn corpus_samples(&self) -> u32 {
+    fn corpus_samples(&self) -> u64 {
         self.0.corpus_samples()
     }
 

@@ -210,7 +210,7 @@ impl Sender {
                 if !page.is_last {
                     self.master.send(&ToMaster::NextPage, out);
                 }
-                if let Some(needs) = self.partial_needs.add(page, 2 * u64::from(self.sizes.samples())) {
+                if let Some(needs) = self.partial_needs.add(page, 2 * self.sizes.samples()) {
                     self.stream.set_needs(worker, needs);
                 }
             }

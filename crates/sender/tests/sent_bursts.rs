@@ -37,7 +37,7 @@ const MASTER: LinkId = LinkId(1);
 const RELAY: LinkId = LinkId(2);
 /// Two stripes each, and a little more in all than a sender keeps whole.
 const SAMPLE_BYTES: u64 = 5_000_000;
-const SAMPLES: u32 = 23;
+const SAMPLES: u64 = 23;
 
 /// Every sample is the same.
 struct CountingCorpus {
@@ -256,7 +256,7 @@ fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
-        let block = BlockId { sender: Incarnation(1), number };
+        let block = BlockId { sender: Incarnation(1), number: number as u32 };
         let request = RepairRequest { block, missing: vec![0], parity_from: 0 };
         let mut replies = rig.replies(RELAY, &FromRelay::Repair { from: 7, request });
         assert_eq!(replies.pop(), Some(ToRelay::Repaired { asker: 7, block }));
@@ -319,7 +319,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
     rig.order(pursue(GoalId(2), 5));
-    let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3]), ..Needs::NOTHING };
+    let needs = Needs { wanted: reshuffle_plan::Wanted::Only(vec![3.into()]), ..Needs::NOTHING };
     rig.order(Order::WorkerNeeds { worker: 0, needs });
     assert_eq!(rig.order(send(0..SEGMENTS)), []);
     let held = rig.tasks.borrow_mut().held_plans.take().unwrap();
@@ -479,7 +479,7 @@ fn an_urgent_fetch_overtakes_those_that_wait() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, is_urgent) in [(1, false), (2, false), (3, true)] {
-        let wanted = FetchList { samples: vec![ticket as u32], span: None, is_urgent };
+        let wanted = FetchList { samples: vec![ticket], span: None, is_urgent };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     let mut replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
@@ -583,7 +583,7 @@ fn an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_strea
     rig.tell(RELAY, &fetch(1));
     rig.obey_all(pursue_early().into_iter().chain([send(0..SEGMENTS)]));
     for ticket in [2, 3] {
-        let wanted = FetchList { samples: vec![ticket as u32], span: None, is_urgent: true };
+        let wanted = FetchList { samples: vec![ticket], span: None, is_urgent: true };
         rig.tell(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.let_cross(&mut 0).0[..3], [Purpose::Fetch, Purpose::Fetch, Purpose::Stream]);

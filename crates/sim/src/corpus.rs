@@ -50,7 +50,10 @@ impl MemoryCorpus {
     fn of(training_samples: u32, sizes: Vec<u64>, variants: u32) -> Self {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
-            blake3::Hasher::new().update(&(sample % variants).to_le_bytes()).finalize_xof().fill(&mut bytes);
+            blake3::Hasher::new()
+                .update(&(sample as u32 % variants).to_le_bytes())
+                .finalize_xof()
+                .fill(&mut bytes);
             bytes
         };
         let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
@@ -59,7 +62,7 @@ impl MemoryCorpus {
     }
 
     pub fn sizes(&self) -> SizeProfile {
-        let profile = |labels: &[Label]| SizeProfile::of(labels.len() as u32, |it| labels[it as usize].size);
+        let profile = |labels: &[Label]| SizeProfile::of(labels.len() as u64, |it| labels[it as usize].size);
         let (training, split) = self.labels.split_at(self.training_samples as usize);
         profile(training).with_validation(profile(split))
     }

@@ -52,7 +52,7 @@ impl Launcher {
             let members = Membership::numbered(1 + checkpoints.below(12)).expect("that is a fair number");
             Checkpoint::new(None, &members, &[checkpoints.below(8) as u32], false).expect("it has one count")
         });
-        let (next, corpus_samples) = (Portion { epoch, checkpoint }, scenario.spec.sizes.samples());
+        let (next, corpus_samples) = (Portion { epoch, checkpoint }, scenario.spec.sizes.samples() as u32);
         let (release, releases, resting, redoing, earlier, finished) = Default::default();
         let resumes = scenario.trainers_resume;
         let skipped_percent = [0, if resumes { random.pick(&SKIPPED_PERCENT) } else { 0 }];

@@ -149,7 +149,7 @@ impl World {
                     rank: LocalRank { index, of: scenario.workers[worker].ranks },
                     discards_as_read: scenario.workers[worker].discards_as_read,
                     starts_early: index < scenario.workers[worker].early_ranks,
-                    slice_samples: scenario.spec.sizes.samples() / scenario.members as u32,
+                    slice_samples: scenario.spec.sizes.samples() as u32 / scenario.members as u32,
                     longest_training: scenario.longest_training,
                     folder: self.folders[worker].clone(),
                     launcher: self.launcher.clone(),

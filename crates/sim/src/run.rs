@@ -241,7 +241,7 @@ impl World {
                 || was_early && state.release.as_ref().is_some_and(|it| it.checkpoint.is_some())
         });
         let (Some(state), Some(cap)) = (state, self.scenario.link.bits_per_second) else { return Ok(false) };
-        let repeats = u64::from(state.roster.members.count().saturating_sub(state.spec.sizes.samples()));
+        let repeats = u64::from(state.roster.members.count()).saturating_sub(state.spec.sizes.samples());
         let began = self.now;
         loop {
             let link = &self.judge.link;
@@ -266,7 +266,7 @@ impl World {
         let Scenario { link, fabric, spec, workers, .. } = &self.scenario;
         let loses = link.loss.rate > 0.0 || fabric.loses_runs.is_some();
         let Some(cap) = link.bits_per_second.filter(|_| loses) else { return Ok(false) };
-        let pass_bytes = spec.sizes.bytes() + 2 * OVERHEAD_BYTES * u64::from(spec.sizes.samples());
+        let pass_bytes = spec.sizes.bytes() + 2 * OVERHEAD_BYTES * spec.sizes.samples();
         let (most_bytes, mut last_bytes) = (workers.len() as u64 * pass_bytes, None);
         loop {
             let bytes = (self.judge.link.resent_bytes - resent_bytes).min(most_bytes);

@@ -339,8 +339,7 @@ impl Scenario {
             }
         }
 
-        let pass_bits =
-            8.0 * (corpus_bytes + OVERHEAD_BYTES * u64::from(scenario.spec.sizes.samples())) as f64;
+        let pass_bits = 8.0 * (corpus_bytes + OVERHEAD_BYTES * scenario.spec.sizes.samples()) as f64;
         let rate = (pass_bits / random.millis(50..3000).as_secs_f64()) as u64;
         scenario.link.bits_per_second = (!random.one_in(4)).then_some(rate);
         scenario.link.repair = random.pick(&[RepairMode::Parity, RepairMode::Resend]);
@@ -571,7 +570,7 @@ impl Scenario {
         let samples = self.spec.sizes.samples() as usize;
         let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
         let split =
-            (0..=random.below(1 + most)).map(|_| self.corpus.label_of(random.below(samples) as u32).size);
+            (0..=random.below(1 + most)).map(|_| self.corpus.label_of(random.below(samples) as u64).size);
         self.corpus = Arc::new(self.corpus.with_validation(split.collect()));
         self.spec.sizes = self.corpus.sizes();
         let part_bytes = self.spec.sizes.validation_bytes() / self.members as u64;

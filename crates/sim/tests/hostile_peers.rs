@@ -242,7 +242,8 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
         sender.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
         sender.hear(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
         for ticket in 0..fetches {
-            let wanted = FetchList { samples: (0..samples).collect(), span: None, is_urgent: false };
+            let wanted =
+                FetchList { samples: (0..u64::from(samples)).collect(), span: None, is_urgent: false };
             sender.hear(RELAY, &FromRelay::Fetch { from: 0, ticket, wanted });
         }
         assert!(HELD_BYTES.get() > 16 << 20, "the sender took the fetches in");
@@ -259,7 +260,7 @@ fn a_sender_keeps_only_so_many_exceptions() {
     for worker in 0..100 {
         sender.order(Order::WorkerNeeds {
             worker,
-            needs: Needs { lacks: vec![0; 1 << 20], ..Needs::NO_EXCEPTIONS },
+            needs: Needs { lacks: vec![0.into(); 1 << 20], ..Needs::NO_EXCEPTIONS },
         });
     }
     assert!(HELD_BYTES.get() > 16 << 20, "the sender took the exceptions in");

@@ -31,7 +31,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
     let samples = WORKERS * slice_samples;
     let mut sizes: Vec<_> = (0..samples).map(|sample| log_normal(sample, sigma)).collect();
     sizes.sort_unstable();
-    let profile = SizeProfile::of(samples, |sample| sizes[sample as usize]);
+    let profile = SizeProfile::of(samples.into(), |sample| sizes[sample as usize]);
     let spec = JobSpec {
         seed: 0,
         scheme: kind,
@@ -46,12 +46,12 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
     let (mut written, mut extents, mut runs, mut outgoing_bytes) = (0, 0, 0, 0);
     for epoch in 0..EPOCHS {
         let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
-        let share = Share::new(&mut *scheme, stream, epoch, 0, samples);
-        let missing = share.holdings.iter().copied().filter(|it| store.size_of(it.sample).is_none());
+        let share = Share::new(&mut *scheme, stream, epoch, 0, samples.into());
+        let missing = share.holdings.iter().copied().filter(|it| store.size_of(it.record).is_none());
         let arriving = share.arrivals.iter().flat_map(|it| it.wants.iter().map(|&want| (it.segment, want)));
         let mut coming: Vec<_> = arriving.collect();
         coming.sort_by_key(|&(segment, _)| segment);
-        coming.extend(missing.map(|holding| (SEGMENTS, holding.sample)));
+        coming.extend(missing.map(|holding| (SEGMENTS, holding.record)));
         let slice_bytes = share.slice().map(|sample| sizes[sample as usize]).sum();
 
         let budget = Budget::new(None, &spec, WORKERS);
@@ -61,7 +61,8 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         store.shrink_to(length).unwrap();
         store.grow_to(plan.limit()).unwrap();
         let mut ends = BTreeSet::new();
-        for (segment, sample) in coming {
+        for (segment, record) in coming {
+            let sample = record.greatest_sample();
             let bytes = vec![0; sizes[sample as usize] as usize];
             let is_wanted = plan.wants(sample);
             if plan.cohort_has_left_by(segment) || !plan.has_room(bytes.len() as u64) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_plan::{Cohort, JobId, Label, SampleId};
+use reshuffle_plan::{Cohort, JobId, Label, RecordId};
 
 use crate::{
     disk::Disk,
@@ -59,7 +59,7 @@ impl BlockingStore {
     }
 
     /// Returns the samples that proved damaged.
-    pub fn shrink_to(&mut self, bytes: u64) -> Result<Vec<SampleId>, DiskError> {
+    pub fn shrink_to(&mut self, bytes: u64) -> Result<Vec<RecordId>, DiskError> {
         let mut damaged = Vec::new();
         while let Some(task) = self.store.begin_shrink(bytes, IndexGrowth::Allowed) {
             damaged.extend(self.store.finish_shrink(task.run(&*self.disk))?);
@@ -94,18 +94,20 @@ impl BlockingStore {
         self.store.finish_sync(synced)
     }
 
-    pub fn remove(&mut self, sample: SampleId) {
-        self.store.remove_all(&[sample]);
+    pub fn remove(&mut self, sample: impl Into<RecordId>) {
+        self.store.remove_all(&[sample.into()]);
     }
 
     /// Whether the sample is held and intact. A damaged one is dropped.
-    pub fn verify(&mut self, sample: SampleId) -> bool {
+    pub fn verify(&mut self, sample: impl Into<RecordId>) -> bool {
+        let sample = sample.into();
         let checked = self.store.begin_check(&[sample], Source::Device, Round::MIN).run(&*self.disk);
         self.store.finish_check(checked) == [(sample, Verdict::Intact(()))]
     }
 
     /// Absent if the sample is not held, or its record is damaged, in which case it is dropped.
-    pub fn locate(&mut self, sample: SampleId) -> Option<Location> {
+    pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Location> {
+        let sample = sample.into();
         let listed = self.store.begin_list([sample]).run(&*self.disk);
         let (_, Verdict::Intact(name)) = self.store.finish_list(listed).pop()? else { return None };
         Some(Location { key: name.key, hash: name.hash, extents: self.store.extents_of(sample)? })

@@ -3,20 +3,20 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::Label;
+use reshuffle_plan::RecordLabel;
 
 use crate::space::Extents;
 
 #[derive(Debug)]
 pub(crate) struct Draft {
-    pub label: Label,
+    pub label: RecordLabel,
     pub extents: Extents,
     /// The bytes that are still to come, in order.
     pub gaps: Vec<Range<u64>>,
 }
 
 impl Draft {
-    pub fn new(label: Label, extents: Extents) -> Self {
+    pub fn new(label: RecordLabel, extents: Extents) -> Self {
         Self { gaps: std::iter::once(0..label.size).collect(), label, extents }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 
 /// The worker cannot start on this disk, though after `Io` it may later. No sample on it has been harmed.
 #[derive(Debug, thiserror::Error)]
@@ -41,5 +41,5 @@ pub enum Rejected {
 pub struct DiskError {
     pub source: io::Error,
     /// The samples and drafts that were dropped, in ascending order.
-    pub lost: Vec<SampleId>,
+    pub lost: Vec<RecordId>,
 }

@@ -3,7 +3,7 @@
 
 use std::num::NonZeroU32;
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -21,7 +21,7 @@ pub type Round = NonZeroU32;
 /// One copy of a sample on the disk.
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
-    pub sample: SampleId,
+    pub sample: RecordId,
     pub copy: CopyId,
     pub slot: Slot,
     pub extents: Extents,
@@ -35,9 +35,9 @@ pub(crate) struct Held {
 
 #[derive(Debug, Default)]
 pub(crate) struct Holdings {
-    packed: FxHashMap<SampleId, Packed>,
+    packed: FxHashMap<RecordId, Packed>,
     /// The extents of the samples that do not lie in one piece.
-    split: FxHashMap<SampleId, Box<[(u64, u64)]>>,
+    split: FxHashMap<RecordId, Box<[(u64, u64)]>>,
     key_bytes: u64,
     extents: u64,
 }
@@ -73,7 +73,7 @@ impl Holdings {
     }
 
     /// In ascending order.
-    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> + use<> {
+    pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> + use<> {
         let mut samples: Vec<_> = self.packed.iter().map(|(&sample, packed)| (sample, packed.size)).collect();
         samples.sort_unstable();
         samples.into_iter()
@@ -87,11 +87,11 @@ impl Holdings {
         selected
     }
 
-    pub fn peek(&self, sample: SampleId) -> Option<&Packed> {
+    pub fn peek(&self, sample: RecordId) -> Option<&Packed> {
         self.packed.get(&sample)
     }
 
-    pub fn get(&self, sample: SampleId) -> Option<Held> {
+    pub fn get(&self, sample: RecordId) -> Option<Held> {
         Some(self.unpack(sample, self.packed.get(&sample)?))
     }
 
@@ -100,7 +100,7 @@ impl Holdings {
         self.peek(held.sample).is_some_and(|packed| packed.copy == held.copy)
     }
 
-    pub fn mark_verified(&mut self, sample: SampleId, round: Round) {
+    pub fn mark_verified(&mut self, sample: RecordId, round: Round) {
         let packed = self.packed.get_mut(&sample).expect("only held samples are verified");
         packed.verified_in = packed.verified_in.max(Some(round));
     }
@@ -119,7 +119,7 @@ impl Holdings {
         }
     }
 
-    pub fn remove(&mut self, sample: SampleId) -> Option<Held> {
+    pub fn remove(&mut self, sample: RecordId) -> Option<Held> {
         let packed = self.packed.remove(&sample)?;
         let held = self.unpack(sample, &packed);
         self.split.remove(&sample);
@@ -128,7 +128,7 @@ impl Holdings {
         Some(held)
     }
 
-    fn unpack(&self, sample: SampleId, packed: &Packed) -> Held {
+    fn unpack(&self, sample: RecordId, packed: &Packed) -> Held {
         let &Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in } = packed;
         let extents = match self.split.get(&sample) {
             Some(extents) => extents[..].into(),

@@ -1,5 +1,7 @@
 //! A worker's disk. It has no threads, no clock and no randomness of its own.
 //!
+//! What this crate calls a sample may also be an XOR of samples: to a store, both are bytes with a `RecordId` and a hash.
+//!
 //! A store is three files on a [`Disk`]:
 //!
 //! - The **data** file holds sample bytes and nothing else. Its length is reserved ahead, so writing a sample

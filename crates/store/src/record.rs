@@ -10,7 +10,7 @@
 //! The guard spares a scan from checksumming megabytes at each cell of a damaged stretch. Binding the place
 //! means that a misdirected write, or a key that spells out a record, does not pass for one.
 
-use reshuffle_plan::{JobId, Label, SampleId};
+use reshuffle_plan::{JobId, Label, RecordId};
 use serde::Serialize;
 use twox_hash::XxHash3_64;
 
@@ -42,7 +42,7 @@ pub(crate) struct IndexRecord {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
     pub sequence: u64,
-    pub sample: SampleId,
+    pub sample: RecordId,
     pub hash: [u8; 32],
     pub key: Vec<u8>,
     /// Their lengths add up to the sample's size.

@@ -193,24 +193,26 @@ mod tests {
         let number = || prop_oneof![4 => 0..8u64, 1 => u64::MAX - 8..=u64::MAX, 1 => any::<u64>()];
         let extents = prop::collection::vec((number(), number()), 0..4);
         let edits = prop::collection::vec((17..64usize, any::<u8>()), 0..3);
-        (number(), 0..4u32, extents, edits).prop_map(|(sequence, sample, extents, edits)| {
-            let size = extents.iter().map(|&(_, len)| len.min(8) as usize).sum();
-            let hash = blake3::hash(&vec![0; size]).into();
-            let record = IndexRecord {
-                job: job_tag(JOB),
-                sequence,
-                sample,
-                hash,
-                key: vec![],
-                extents: extents.into(),
-            };
-            let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
-            for (at, byte) in edits {
-                let len = record.len();
-                record[at.min(len - 1)] = byte;
-            }
-            record
-        })
+        (number(), (0..4u64).prop_map(Into::into), extents, edits).prop_map(
+            |(sequence, sample, extents, edits)| {
+                let size = extents.iter().map(|&(_, len)| len.min(8) as usize).sum();
+                let hash = blake3::hash(&vec![0; size]).into();
+                let record = IndexRecord {
+                    job: job_tag(JOB),
+                    sequence,
+                    sample,
+                    hash,
+                    key: vec![],
+                    extents: extents.into(),
+                };
+                let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
+                for (at, byte) in edits {
+                    let len = record.len();
+                    record[at.min(len - 1)] = byte;
+                }
+                record
+            },
+        )
     }
 
     #[test]

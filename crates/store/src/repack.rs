@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 
 use crate::{
     data,
@@ -21,7 +21,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Repack {
     /// Of the samples that may move, by where they begin.
-    pieces: BTreeMap<u64, SampleId>,
+    pieces: BTreeMap<u64, RecordId>,
 }
 
 impl Store {
@@ -30,7 +30,7 @@ impl Store {
         self.space.used() / (4 * self.held.len().isqrt() as u64).max(1)
     }
 
-    pub fn begin_repack(&self, may_move: impl Fn(SampleId) -> bool) -> Repack {
+    pub fn begin_repack(&self, may_move: impl Fn(RecordId) -> bool) -> Repack {
         let movable = self.held.select(|held| may_move(held.sample));
         let pieces =
             movable.iter().flat_map(|held| held.extents.iter().map(|&(offset, _)| (offset, held.sample)));

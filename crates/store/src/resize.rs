@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, mem, ops::Range};
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 
 use crate::{
     disk::DEVICE_BLOCK_BYTES,
@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// The held samples and drafts that reach beyond this length of the data file.
-    pub fn samples_beyond(&self, bytes: u64) -> Vec<SampleId> {
+    pub fn samples_beyond(&self, bytes: u64) -> Vec<RecordId> {
         let held = self.held.select(|held| end_of(&held.extents) > bytes).into_iter().map(|held| held.sample);
         let drafts = self.drafts.iter().filter(|(_, draft)| end_of(&draft.extents) > bytes);
         held.chain(drafts.map(|(&sample, _)| sample)).collect()
@@ -94,7 +94,7 @@ impl Store {
     }
 
     /// Returns the samples that proved damaged, and were dropped. A failure counts as a failed sync.
-    pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<SampleId>, DiskError> {
+    pub fn finish_shrink(&mut self, shrunk: Shrunk) -> Result<Vec<RecordId>, DiskError> {
         assert!(mem::take(&mut self.is_writing) & mem::take(&mut self.is_syncing), "no shrink was begun");
         let Shrunk {
             task: ShrinkTask { moves, to_erase, data_bytes, index_bytes, .. },
@@ -219,7 +219,7 @@ impl Store {
     }
 
     /// Returns the sample if it proved damaged.
-    fn finish_move(&mut self, done: Move, data_bytes: u64) -> Option<SampleId> {
+    fn finish_move(&mut self, done: Move, data_bytes: u64) -> Option<RecordId> {
         let (sample, is_held) = (done.old.sample, self.held.has(&done.old));
         if !is_held || done.is_damaged {
             self.free_new_copy(&done);

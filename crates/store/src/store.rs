@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, mem, ops::Range};
 
 use bytes::Bytes;
-use reshuffle_plan::{Cohort, Label, SampleId};
+use reshuffle_plan::{Cohort, RecordId, RecordLabel, SampleId};
 
 use crate::{
     data,
@@ -37,7 +37,7 @@ pub struct Store {
     pub(crate) runs: Runs,
     pub(crate) writeback: Writeback,
     pub(crate) held: Holdings,
-    pub(crate) drafts: BTreeMap<SampleId, Draft>,
+    pub(crate) drafts: BTreeMap<RecordId, Draft>,
     /// What has been placed since the last write was handed out.
     pub(crate) batch: WriteTask,
     pub(crate) next_copy: CopyId,
@@ -94,30 +94,30 @@ impl Store {
     }
 
     /// Each held sample and its size, in ascending order. Drafts are not held.
-    pub fn samples(&self) -> impl Iterator<Item = (SampleId, u64)> + use<> {
+    pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> + use<> {
         self.held.samples()
     }
 
-    pub fn size_of(&self, sample: SampleId) -> Option<u64> {
-        Some(self.held.peek(sample)?.size)
+    pub fn size_of(&self, sample: impl Into<RecordId>) -> Option<u64> {
+        Some(self.held.peek(sample.into())?.size)
     }
 
     /// Where it lies in the data file. Good until it is removed or the store is shrunk.
-    pub fn extents_of(&self, sample: SampleId) -> Option<Extents> {
-        Some(self.held.get(sample)?.extents)
+    pub fn extents_of(&self, sample: impl Into<RecordId>) -> Option<Extents> {
+        Some(self.held.get(sample.into())?.extents)
     }
 
-    pub fn is_written(&self, sample: SampleId) -> bool {
-        self.held.peek(sample).is_some_and(|held| held.copy < self.written_before)
+    pub fn is_written(&self, sample: impl Into<RecordId>) -> bool {
+        self.held.peek(sample.into()).is_some_and(|held| held.copy < self.written_before)
     }
 
-    pub fn is_durable(&self, sample: SampleId) -> bool {
-        self.held.peek(sample).is_some_and(|held| held.copy < self.durable_before)
+    pub fn is_durable(&self, sample: impl Into<RecordId>) -> bool {
+        self.held.peek(sample.into()).is_some_and(|held| held.copy < self.durable_before)
     }
 
     /// When the held copy was last hashed. Absent for one that this process has never hashed.
-    pub fn verified_in(&self, sample: SampleId) -> Option<Round> {
-        self.held.peek(sample)?.verified_in
+    pub fn verified_in(&self, sample: impl Into<RecordId>) -> Option<Round> {
+        self.held.peek(sample.into())?.verified_in
     }
 
     /// Whether a sync would make any sample durable.
@@ -178,41 +178,41 @@ impl Store {
     }
 
     /// Sets aside room for a sample that will come in parts. Any earlier copy or draft of it is removed.
-    pub fn begin_draft(&mut self, label: &Label) -> Result<(), Rejected> {
+    pub fn begin_draft(&mut self, label: &RecordLabel) -> Result<(), Rejected> {
         let extents = self.allocate(label, Cohort::OF_ONE)?;
-        self.drafts.insert(label.sample, Draft::new(label.clone(), extents));
+        self.drafts.insert(label.record, Draft::new(label.clone(), extents));
         Ok(())
     }
 
     /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last
     /// the sample is held, but it is unverified until it has been checked.
-    pub fn put_part(&mut self, label: &Label, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
+    pub fn put_part(&mut self, label: &RecordLabel, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         let end = offset.saturating_add(bytes.len() as u64);
-        let draft = self.drafts.get_mut(&label.sample).filter(|it| it.label == *label && end <= label.size);
+        let draft = self.drafts.get_mut(&label.record).filter(|it| it.label == *label && end <= label.size);
         let draft = draft.ok_or(Rejected::ForeignPart)?;
         draft.fill(offset..end);
         let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
         self.add_chunk(extents.clone(), offset, bytes);
         if is_whole {
-            self.drafts.remove(&label.sample);
+            self.drafts.remove(&label.record);
             self.hold(label.clone(), extents, Cohort::OF_ONE, None)?;
         }
         Ok(())
     }
 
     /// The samples that have come in part, in ascending order.
-    pub fn drafts(&self) -> impl Iterator<Item = SampleId> {
+    pub fn drafts(&self) -> impl Iterator<Item = RecordId> {
         self.drafts.keys().copied()
     }
 
     /// The first bytes that a draft lacks. Absent if the sample is no draft.
-    pub fn first_gap(&self, sample: SampleId) -> Option<Range<u64>> {
-        self.drafts.get(&sample)?.gaps.first().cloned()
+    pub fn first_gap(&self, sample: impl Into<RecordId>) -> Option<Range<u64>> {
+        self.drafts.get(&sample.into())?.gaps.first().cloned()
     }
 
     /// Gives up those of the samples that are held or are drafts. The next write may use their room.
-    pub fn remove_all(&mut self, samples: &[SampleId]) {
+    pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
         for &sample in samples {
             if let Some(held) = self.held.remove(sample) {
@@ -258,14 +258,14 @@ impl Store {
         synced.outcome.map_err(|source| self.drop_copies_from(first, source))
     }
 
-    /// Absent unless the sample is written, and has the label's size.
-    pub fn begin_read(&self, label: &Label) -> Option<ReadTask> {
-        let held = self.written(label.sample).filter(|_| self.size_of(label.sample) == Some(label.size))?;
+    /// Absent unless the record is written, and has this size.
+    pub fn begin_read(&self, record: RecordId, size: u64) -> Option<ReadTask> {
+        let held = self.written(record).filter(|_| self.size_of(record) == Some(size))?;
         Some(ReadTask { extents: held.extents })
     }
 
     /// Leaves out the samples that are not written.
-    pub fn begin_check(&self, samples: &[SampleId], source: Source, round: Round) -> CheckTask {
+    pub fn begin_check(&self, samples: &[RecordId], source: Source, round: Round) -> CheckTask {
         CheckTask {
             copies: samples.iter().filter_map(|&sample| self.written(sample)).collect(),
             source,
@@ -275,7 +275,7 @@ impl Store {
 
     /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a
     /// draft that was just completed: its first check is the one that whole samples get as they arrive.
-    pub fn finish_check(&mut self, checked: Checked) -> Vec<(SampleId, Verdict)> {
+    pub fn finish_check(&mut self, checked: Checked) -> Vec<(RecordId, Verdict)> {
         let verdicts = self.judge(checked.copies);
         for &(sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
             let has_just_arrived = |held: Held| held.verified_in.is_none() && !held.is_recovered;
@@ -287,21 +287,21 @@ impl Store {
     }
 
     /// Leaves out the samples that are not written.
-    pub fn begin_list(&self, samples: impl IntoIterator<Item = SampleId>) -> ListTask {
-        ListTask { copies: samples.into_iter().filter_map(|sample| self.written(sample)).collect() }
+    pub fn begin_list(&self, samples: impl IntoIterator<Item = impl Into<RecordId>>) -> ListTask {
+        ListTask { copies: samples.into_iter().filter_map(|sample| self.written(sample.into())).collect() }
     }
 
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
-        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample)).collect() }
+        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 
-    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Verdict<Name>)> {
+    pub fn finish_list(&mut self, listed: Listed) -> Vec<(RecordId, Verdict<Name>)> {
         self.judge(listed.copies)
     }
 
     /// Sorts held samples by where they begin in the data file, which is the quickest order to read them in.
-    pub fn sort_by_offset(&self, samples: &mut [SampleId]) {
+    pub fn sort_by_offset(&self, samples: &mut [RecordId]) {
         samples.sort_by_cached_key(|&sample| self.held.peek(sample).map(|held| held.offset));
     }
 
@@ -334,11 +334,11 @@ impl Store {
         DiskError { source, lost }
     }
 
-    fn written(&self, sample: SampleId) -> Option<Held> {
+    fn written(&self, sample: RecordId) -> Option<Held> {
         self.held.get(sample).filter(|held| held.copy < self.written_before)
     }
 
-    fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(SampleId, Verdict<T>)> {
+    fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(RecordId, Verdict<T>)> {
         let verdict = |(held, found): (Held, Finding<T>)| match found {
             _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
             Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
@@ -351,9 +351,9 @@ impl Store {
         found.into_iter().map(verdict).collect()
     }
 
-    fn allocate(&mut self, label: &Label, cohort: Cohort) -> Result<Extents, Rejected> {
+    fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
-        self.remove_all(&[label.sample]);
+        self.remove_all(&[label.record]);
         if label.size > self.capacity_bytes() - self.used_bytes() {
             return Err(Rejected::NoRoom);
         }
@@ -363,12 +363,12 @@ impl Store {
     /// Gives the sample a record, or else frees its extents.
     fn hold(
         &mut self,
-        label: Label,
+        label: RecordLabel,
         extents: Extents,
         cohort: Cohort,
         round: Option<Round>,
     ) -> Result<(), Rejected> {
-        let Label { sample, hash, key, .. } = label;
+        let RecordLabel { record: sample, hash, key, .. } = label;
         let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
         let record = IndexRecord { job, sequence, sample, hash, key, extents };
         let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {

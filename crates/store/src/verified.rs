@@ -1,26 +1,26 @@
 //! Bytes that are known to be the sample that their label names.
 
 use bytes::Bytes;
-use reshuffle_plan::Label;
+use reshuffle_plan::{Label, RecordLabel};
 
 /// Only a passed check makes one, so the store cannot be given a whole sample that was never hashed.
 #[derive(Clone, Debug)]
 pub struct Verified {
-    label: Label,
+    label: RecordLabel,
     bytes: Bytes,
 }
 
 impl Verified {
     /// Hashes the bytes. Absent if they are not what the label says.
     pub fn check(label: Label, bytes: Bytes) -> Option<Self> {
-        label.matches(&bytes).then_some(Self { label, bytes })
+        label.matches(&bytes).then(|| Self { label: label.into(), bytes })
     }
 
-    pub fn label(&self) -> &Label {
+    pub fn label(&self) -> &RecordLabel {
         &self.label
     }
 
-    pub(crate) fn into_parts(self) -> (Label, Bytes) {
+    pub(crate) fn into_parts(self) -> (RecordLabel, Bytes) {
         (self.label, self.bytes)
     }
 }

@@ -22,7 +22,7 @@ trait Rig: Default {
         BlockingStore::open(self.disk(), JOB, "w0", 1).unwrap()
     }
 
-    fn read_as_trainer(&self, store: &mut BlockingStore, id: u32) -> Vec<u8> {
+    fn read_as_trainer(&self, store: &mut BlockingStore, id: u64) -> Vec<u8> {
         let (location, data) = (store.locate(id).unwrap(), self.data());
         location.extents.iter().flat_map(|&(at, len)| &data[at as usize..][..len as usize]).copied().collect()
     }
@@ -93,7 +93,7 @@ fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
     let samples = [
         (Label::of(0, "", b""), &b""[..]),
         (Label::of(1, [0; 4096], b"twin"), b"twin"),
-        (Label::of(u32::MAX, b"\xff/../\n", b"twin"), b"twin"),
+        (Label::of(16_000_000_000, b"\xff/../\n", b"twin"), b"twin"),
     ];
     let mut store = rig.open();
     assert_eq!(store.recovery(), Recovery { origin: Origin::Empty, kept: 0, dropped: 0 });
@@ -123,11 +123,14 @@ fn bad_input_stores_nothing(rig: impl Rig) {
     let verified = check(&label, &bytes).unwrap();
     assert_eq!(Store::put(&mut store, verified, Cohort::OF_ONE, Round::MIN), Err(Rejected::NoRoom));
     assert!(store.put(&Label { key: vec![0; 4097], ..label.clone() }, &bytes).is_err());
-    assert_eq!(store.begin_draft(&Label { size: u64::MAX, ..label.clone() }), Err(Rejected::NoRoom));
-    assert_eq!(store.put_part(&label, 0, bytes.clone().into()), Err(Rejected::ForeignPart));
-    store.begin_draft(&label).unwrap();
+    assert_eq!(store.begin_draft(&Label { size: u64::MAX, ..label.clone() }.into()), Err(Rejected::NoRoom));
+    assert_eq!(store.put_part(&label.clone().into(), 0, bytes.clone().into()), Err(Rejected::ForeignPart));
+    store.begin_draft(&label.clone().into()).unwrap();
     for offset in [1, u64::MAX] {
-        assert_eq!(store.put_part(&label, offset, bytes.clone().into()), Err(Rejected::ForeignPart));
+        assert_eq!(
+            store.put_part(&label.clone().into(), offset, bytes.clone().into()),
+            Err(Rejected::ForeignPart)
+        );
     }
     store.remove(0);
     store.sync().unwrap();
@@ -150,7 +153,7 @@ fn holes_are_filled_before_the_file_grows(rig: impl Rig) {
     assert_eq!(rig.data().len(), 1001);
     assert_eq!(rig.read_as_trainer(&mut store, 10), sample(10, 450).1);
     let mut middle = [0; 300];
-    let read = store.begin_read(&sample(10, 450).0).unwrap();
+    let read = store.begin_read(10.into(), 450).unwrap();
     read.run(store.disk(), 70, &mut middle).unwrap();
     assert_eq!(middle, sample(10, 450).1[70..370]);
     assert!(read.run(store.disk(), 151, &mut middle).is_err());
@@ -181,8 +184,8 @@ fn a_reopened_store_has_verified_nothing(rig: impl Rig) {
     let disk = rig.disk();
     let mut store = Store::open(&*disk, JOB, "w0", 1).unwrap();
     assert_eq!((store.is_durable(0), store.verified_in(0)), (true, None));
-    let checked = store.begin_check(&[0], Source::Device, Round::MAX).run(&*disk);
-    assert_eq!(store.finish_check(checked), [(0, Verdict::Intact(()))]);
+    let checked = store.begin_check(&[0.into()], Source::Device, Round::MAX).run(&*disk);
+    assert_eq!(store.finish_check(checked), [(0.into(), Verdict::Intact(()))]);
     assert_eq!(store.verified_in(0), Some(Round::MAX));
 }
 
@@ -199,12 +202,12 @@ fn a_sync_covers_only_what_was_written_before_it_began(rig: impl Rig) {
 fn what_is_read_of_a_removed_copy_counts_for_nothing(rig: impl Rig) {
     let mut store = rig.open();
     put(&mut store, 0, 100);
-    let check = store.begin_check(&[0], Source::Device, Round::MAX);
+    let check = store.begin_check(&[0.into()], Source::Device, Round::MAX);
     store.remove(0);
     put(&mut store, 1, 100);
     put(&mut store, 0, 100);
     let checked = check.run(store.disk());
-    assert_eq!(store.finish_check(checked), [(0, Verdict::Outdated)]);
+    assert_eq!(store.finish_check(checked), [(0.into(), Verdict::Outdated)]);
     assert_eq!((ids(&store), store.verified_in(0)), (vec![0, 1], Some(Round::MIN)));
 }
 
@@ -214,9 +217,9 @@ fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
     for id in 0..30 {
         let departure = Departure { epochs: id as u16 % 3, part: 0 };
         let (cohort, (label, bytes)) =
-            (Cohort { departure, bytes_to_come: u64::from(9 - id / 3) * 100 }, sample(id, 100));
+            (Cohort { departure, bytes_to_come: (9 - id / 3) * 100 }, sample(id, 100));
         store.put_among(cohort, &label, &bytes).unwrap();
-        assert_eq!(store.used_bytes(), u64::from(id + 1) * 100);
+        assert_eq!(store.used_bytes(), (id + 1) * 100);
     }
     store.sync().unwrap();
     let by_cohort = (0..3).flat_map(|first| (first..30).step_by(3));
@@ -230,11 +233,11 @@ fn parts_come_in_any_order(rig: impl Rig) {
         let (label, bytes) = sample(id, 3 * PART + 17);
         let used_before = store.used_bytes();
         store.grow_to(used_before + label.size).unwrap();
-        store.begin_draft(&label).unwrap();
+        store.begin_draft(&label.clone().into()).unwrap();
         assert_eq!((store.used_bytes(), store.size_of(id)), (used_before + label.size, None));
         for &part in order {
             let bytes = Bytes::copy_from_slice(bytes.chunks(PART).nth(part).unwrap());
-            store.put_part(&label, (part * PART) as u64, bytes).unwrap();
+            store.put_part(&label.clone().into(), (part * PART) as u64, bytes).unwrap();
             store.write().unwrap();
         }
         assert_eq!(store.verified_in(id), None);
@@ -247,9 +250,9 @@ fn a_draft_is_judged_by_what_is_on_disk(rig: impl Rig) {
     let mut store = rig.open();
     let (label, bytes) = sample(0, 100);
     store.grow_to(100).unwrap();
-    store.begin_draft(&label).unwrap();
+    store.begin_draft(&label.clone().into()).unwrap();
     for (offset, part) in [(0, &bytes[..99]), (50, b"overwritten"), (99, &bytes[99..])] {
-        store.put_part(&label, offset, Bytes::copy_from_slice(part)).unwrap();
+        store.put_part(&label.clone().into(), offset, Bytes::copy_from_slice(part)).unwrap();
     }
     store.write().unwrap();
     assert!(!store.verify(0));
@@ -292,8 +295,8 @@ fn shrinking_a_full_store_keeps_every_sample(rig: impl Rig) {
 }
 
 fn tiny_samples_stay_within_the_bookkeeping_allowance(rig: impl Rig) {
-    const SLICE: u32 = 10_000;
-    let allowance = |samples: u32| 128 * u64::from(samples) + (256 << 10);
+    const SLICE: u64 = 10_000;
+    let allowance = |samples: u64| 128 * samples + (256 << 10);
     let mut store = rig.open();
     for id in 0..5 * SLICE {
         if let Some(old) = id.checked_sub(3 * SLICE) {
@@ -311,7 +314,7 @@ fn tiny_samples_stay_within_the_bookkeeping_allowance(rig: impl Rig) {
     let kept = ids(&store);
     let used_bytes = store.used_bytes();
     store.shrink_to(used_bytes).unwrap();
-    assert!(rig.bookkeeping_bytes() <= allowance(kept.len() as u32));
+    assert!(rig.bookkeeping_bytes() <= allowance(kept.len() as u64));
     store.sync().unwrap();
     drop(store);
     assert_eq!(ids(&rig.open()), kept);
@@ -319,14 +322,14 @@ fn tiny_samples_stay_within_the_bookkeeping_allowance(rig: impl Rig) {
 
 #[test]
 fn a_cohort_leaves_few_holes_in_a_large_index() {
-    const SAMPLES: u32 = 40_000;
+    const SAMPLES: u64 = 40_000;
     let disk = MemoryDisk::new();
     let mut store = disk.open();
     for id in 0..SAMPLES {
         let (departure, (label, bytes)) = (Departure { epochs: 1, part: id as u8 % 4 }, sample(id, 8));
         store.put_among(Cohort { departure, bytes_to_come: 8 }, &label, &bytes).unwrap();
     }
-    store.remove_all(&Vec::from_iter((0..SAMPLES).step_by(4)));
+    store.remove_all(&Vec::from_iter((0..SAMPLES).step_by(4).map(Into::into)));
     store.sync().unwrap();
     let index = disk.snapshot().index;
     let holes = index.split(|&byte| byte != 0).filter(|zeros| zeros.len() > 32).count();

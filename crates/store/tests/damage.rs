@@ -8,7 +8,7 @@ use reshuffle_store::{
     BlockingStore, File, Label, MemoryDisk, OpenError, Origin, Recovery, Round, Verdict, tasks::Source,
 };
 
-const SAMPLES: u32 = 8;
+const SAMPLES: u64 = 8;
 const SIZE: usize = 50;
 /// Where the header has its version's digit.
 const VERSION_AT: usize = "reshuffle store ".len();
@@ -55,7 +55,7 @@ fn the_page_cache_vouches_for_no_sample() {
     let (disk, mut store) = filled();
     disk.flip_byte_beneath_the_cache(3 * SIZE as u64);
     let mut check = |source| {
-        let checked = store.begin_check(&[2, 3], source, Round::MAX).run(&disk);
+        let checked = store.begin_check(&[2.into(), 3.into()], source, Round::MAX).run(&disk);
         let verdicts = store.finish_check(checked).into_iter().map(|(_, verdict)| verdict);
         (Vec::from_iter(verdicts), store.verified_in(2))
     };

@@ -101,7 +101,13 @@ fn reading_back_reaches_the_device_and_leaves_the_cache_alone() {
 
     let samples = Vec::from_iter((0..100).step_by(5));
     let read_back = bytes_from_the_device(|| {
-        let checked = store.begin_check(&samples, Source::Device, Round::MAX).run(store.disk());
+        let checked = store
+            .begin_check(
+                &Vec::from_iter(samples.iter().map(|&id: &u64| id.into())),
+                Source::Device,
+                Round::MAX,
+            )
+            .run(store.disk());
         assert!(store.finish_check(checked).iter().all(|(_, verdict)| *verdict == Verdict::Intact(())));
     });
     assert!((20 * SIZE..22 * SIZE).contains(&(read_back as usize)), "{read_back}");

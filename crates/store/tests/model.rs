@@ -114,7 +114,7 @@ impl World {
             Step::Begin(id) => {
                 self.forget(id);
                 self.grow(self.used_with(id));
-                match self.store.begin_draft(&sample(id).0) {
+                match self.store.begin_draft(&sample(id).0.into()) {
                     Ok(()) => _ = self.drafts.insert(id, BTreeSet::new()),
                     Err(error) => assert!(self.faulty, "failed on a healthy disk: {error}"),
                 }
@@ -151,7 +151,7 @@ impl World {
     fn check(&mut self) {
         assert!(self.disk.take_peak_len(File::Data) <= self.length_allowed);
         let held: Vec<_> = self.held.iter().map(|&id| (id, sample(id).0.size)).collect();
-        assert_eq!(self.store.samples().collect::<Vec<_>>(), held);
+        assert_eq!(Vec::from_iter(self.store.samples().map(|(id, size)| (id.sample().unwrap(), size))), held);
         let used: u64 = self.held.iter().chain(self.drafts.keys()).map(|&id| sample(id).0.size).sum();
         assert_eq!(self.store.used_bytes(), used);
         assert!((0..SAMPLES).all(|id| self.store.is_durable(id) == self.durable.contains(&id)));
@@ -170,7 +170,7 @@ impl World {
         assert!(self.faulty, "failed on a healthy disk: {error}");
         lost.extend(self.drafts.keys());
         assert_eq!(error.lost, Vec::from_iter(lost));
-        error.lost.iter().for_each(|&id| self.forget(id));
+        error.lost.iter().for_each(|&id| self.forget(id.sample().unwrap()));
     }
 
     fn used_with(&self, id: SampleId) -> u64 {
@@ -196,7 +196,11 @@ impl World {
         let (label, bytes) = sample(id);
         let range = bytes.len() * part / PARTS..bytes.len() * (part + 1) / PARTS;
         self.store
-            .put_part(&label, range.start as u64, Bytes::copy_from_slice(&bytes[range.clone()]))
+            .put_part(
+                &label.clone().into(),
+                range.start as u64,
+                Bytes::copy_from_slice(&bytes[range.clone()]),
+            )
             .unwrap();
         let given = self.drafts.entry(id).or_default();
         given.extend(range);
@@ -234,7 +238,7 @@ impl World {
         let limit = self.store.used_bytes() + slack_bytes;
         while let Some(step) = self.store.begin_shrink(limit, IndexGrowth::Allowed) {
             match self.store.finish_shrink(step.run(&self.disk)) {
-                Ok(damaged) => assert_eq!(damaged, []),
+                Ok(damaged) => assert!(damaged.is_empty()),
                 Err(error) => return self.failed(&error, &self.held - &self.durable),
             }
             self.durable = self.held.clone();
@@ -252,7 +256,7 @@ impl World {
         self.heal();
         self.store = BlockingStore::open(Box::new(self.disk.clone()), JOB, "w0", 2).unwrap();
         assert_eq!((self.store.header().identity, self.store.recovery().origin), (1, Origin::Own));
-        self.held = self.store.samples().map(|(id, _)| id).collect();
+        self.held = self.store.samples().map(|(id, _)| id.sample().unwrap()).collect();
         assert!(self.held.is_superset(&self.durable), "lost {:?}", &self.durable - &self.held);
         self.durable = self.held.clone();
         self.drafts.clear();

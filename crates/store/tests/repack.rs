@@ -5,7 +5,7 @@ mod common;
 use common::{ids, open, put};
 use reshuffle_store::{BlockingStore, File, MemoryDisk};
 
-const SAMPLES: u32 = 150;
+const SAMPLES: u64 = 150;
 const BYTES: u64 = 60_000;
 
 /// Each sample has taken the room of others, over and over. A tenth of the file is free.
@@ -14,7 +14,7 @@ fn cut_up() -> MemoryDisk {
     let mut store = open(&disk);
     store.grow_to(BYTES).unwrap();
     for id in 0..10 * SAMPLES {
-        let size = 1 + u64::from(id).pow(2) * 7919 % 701;
+        let size = 1 + id.pow(2) * 7919 % 701;
         while store.used_bytes() + size > BYTES
             || (id + 1 == 10 * SAMPLES && store.used_bytes() > BYTES * 9 / 10)
         {
@@ -83,10 +83,9 @@ fn a_repack_loses_nothing_to_a_failing_disk_a_kill_or_a_power_cut() {
 #[test]
 #[ignore = "a known issue"]
 fn a_repack_with_little_room_takes_few_steps_though_some_samples_are_large() {
-    const SAMPLES: u32 = 4000;
+    const SAMPLES: u64 = 4000;
     const BYTES: u64 = 4_000_000;
-    let size_of =
-        |id: u32| if id.is_multiple_of(40) { 10_000 } else { 1 + u64::from(id).pow(2) * 7919 % 1499 };
+    let size_of = |id: u64| if id.is_multiple_of(40) { 10_000 } else { 1 + id.pow(2) * 7919 % 1499 };
     let (mut store, mut held) = (open(&MemoryDisk::new()), Vec::new());
     store.grow_to(BYTES).unwrap();
     for id in 0..3 * SAMPLES {

@@ -25,7 +25,7 @@ use reshuffle_wire::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-const SAMPLES: u32 = 18_000_000;
+const SAMPLES: u64 = 18_000_000;
 
 fn main() {
     let order = |order| FromMaster { term: Term(3), order };
@@ -38,7 +38,7 @@ fn main() {
         early_start: None,
     });
     // Sizes from 10 kB to 10 MB.
-    let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(f64::from(sample) / 1000.0)) as u64);
+    let sizes = SizeProfile::of(1000, |sample| (1e4 * 1000_f64.powf(sample as f64 / 1000.0)) as u64);
     let spec = JobSpec {
         seed: 0,
         scheme: SchemeKind::Ring,
@@ -64,7 +64,7 @@ fn main() {
     let progress =
         GoalProgress { goal: GoalId(400), segment_limit: 1024, slice_samples: 18_000, ..Default::default() };
     let report = WorkerReport { progress: Some(progress), store_identity: u64::MAX, ..Default::default() };
-    let wiped = Needs { lacks: (0..SAMPLES).step_by(500).collect(), ..Needs::NO_EXCEPTIONS };
+    let wiped = Needs { lacks: (0..SAMPLES).step_by(500).map(Into::into).collect(), ..Needs::NO_EXCEPTIONS };
 
     println!("| message | bytes: postcard | ours | µs to encode and decode: postcard | ours |");
     println!("|---|---|---|---|---|");

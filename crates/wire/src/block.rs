@@ -88,7 +88,7 @@ impl Header {
         let (form, mut before) = (self.form(), &[][..]);
         out.push(form + (self.labels.len() - 1) as u8);
         for label in &self.labels {
-            put_varint(label.sample.into(), out);
+            put_varint(label.sample, out);
             if form != PLAIN {
                 put_varint(label.size, out);
             }
@@ -124,7 +124,7 @@ impl Header {
         let is_joint = matches!(form, JOINT_CHAIN | JOINT_PLAIN | JOINT_RINGS);
         let mut labels = Vec::<Label>::with_capacity(samples);
         for _ in 0..samples {
-            let sample = take_u32(bytes)?;
+            let sample = take_varint(bytes)?;
             let size = if form == PLAIN { None } else { Some(take_varint(bytes)?) };
             let hash = if is_joint { [0; 32] } else { take_hash(bytes)? };
             let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
@@ -404,10 +404,8 @@ mod tests {
 
     use super::*;
 
-    fn content(sample: u32, offset: u64, into: &mut [u8]) -> Result<(), Infallible> {
-        into.iter_mut()
-            .zip(offset..)
-            .for_each(|(byte, at)| *byte = ((at + 7) * (u64::from(sample) + 3) % 251) as u8);
+    fn content(sample: u64, offset: u64, into: &mut [u8]) -> Result<(), Infallible> {
+        into.iter_mut().zip(offset..).for_each(|(byte, at)| *byte = ((at + 7) * (sample + 3) % 251) as u8);
         Ok(())
     }
 
@@ -419,7 +417,7 @@ mod tests {
         let (mut buffer, mut scratch, mut received) = (vec![0xaa; 500], vec![], vec![vec![]; sizes.len()]);
         for stripe in 0..header.stripes() {
             header.stripe = stripe;
-            let read = |sample, at, into: &mut [u8]| content(sample as u32, at, into);
+            let read = |sample, at, into: &mut [u8]| content(sample as u64, at, into);
             let mut bytes = encode(&header, &mut buffer, &mut scratch, read).unwrap().to_vec();
             assert!(bytes.len() <= MAX_BLOCK_BYTES);
             let mut block = Block::parse(&mut bytes).unwrap();
@@ -434,7 +432,7 @@ mod tests {
         }
         for sample in (0..sizes.len()).filter(|&sample| sample != held) {
             let mut expected = vec![0; sizes[sample] as usize];
-            content(sample as u32, 0, &mut expected).unwrap();
+            content(sample as u64, 0, &mut expected).unwrap();
             assert!(received[sample] == expected, "sample {sample} of {sizes:?}");
         }
     }
@@ -459,7 +457,7 @@ mod tests {
         ];
         for (samples, size, packets, stripe, other_bytes) in cases {
             let label = |sample| Label { sample, size, hash: [sample as u8; 32], key: vec![] };
-            let header = Header::new((0..samples as u32).map(label).collect(), packets.into(), stripe);
+            let header = Header::new((0..samples as u64).map(label).collect(), packets.into(), stripe);
             let mut bytes =
                 encode(&header, &mut vec![], &mut vec![], |_, _, _| Ok::<_, ()>(())).unwrap().to_vec();
             assert_eq!(bytes.len(), 34 * samples + other_bytes + header.payload_bytes());

@@ -109,7 +109,7 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSummary {
     pub id: JobId,
-    pub corpus_samples: u32,
+    pub corpus_samples: u64,
     /// The membership of epochs not yet released.
     pub members: Membership,
     /// The last epoch released.
@@ -140,7 +140,7 @@ pub struct SliceHeader {
     pub worker: String,
     pub count: u32,
     /// The slices of a whole epoch hold `corpus_samples / members` samples, rounded either way.
-    pub corpus_samples: u32,
+    pub corpus_samples: u64,
     pub rest: Option<RestHeader>,
     #[serde(with = "path_bytes")]
     pub data_file: PathBuf,

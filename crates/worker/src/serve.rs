@@ -130,7 +130,7 @@ impl PeerServer {
                 // Under another plan they may be owed to somebody else.
                 if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
                     for sample in samples {
-                        cache.hand_over(sample);
+                        cache.hand_over(sample.into());
                     }
                 }
             }

@@ -66,14 +66,14 @@ fn ballot(count: u64) -> BallotNumber {
 }
 
 fn spec() -> JobSpec {
-    JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| 1))
+    JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES.into(), |_| 1))
 }
 
 fn disk_with_the_corpus() -> MemoryDisk {
     let disk = MemoryDisk::new();
     let mut store = BlockingStore::open(Box::new(disk.clone()), spec().id(), "w0", 7).unwrap();
     for sample in 0..SAMPLES {
-        store.put(&Label::of(sample, "key", &[1]), &[1]).unwrap();
+        store.put(&Label::of(sample.into(), "key", &[1]), &[1]).unwrap();
     }
     disk
 }

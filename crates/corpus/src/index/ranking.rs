@@ -39,7 +39,7 @@ pub fn write_manifest(
         Ok(samples) => samples,
         Err(_) => return Err(CorpusError::unusable(corpus, "has 2^32 samples or more", "split it")),
     };
-    let entry = |id: u32| {
+    let entry = |id: u64| {
         let Ranked { file: indexed, sample, .. } = ranked[id as usize];
         let stamp =
             indexed.copy.map_or_else(|| indexed.file.stamp.clone(), |copy| Stamp::of_any_version(copy.bytes));
@@ -52,12 +52,13 @@ pub fn write_manifest(
         }
     };
     // A few very long keys spill instead of widening every slot.
-    let widths = (0..samples).into_par_iter().map(|id| entry(id).slot_bytes()).map(|width| (width, width));
+    let widths =
+        (0..samples).into_par_iter().map(|id| entry(id.into()).slot_bytes()).map(|width| (width, width));
     let (widest, total) = widths.reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
     let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
 
     let [sizes, split] = [&ranked[..training], &ranked[training..]].map(|ranked| {
-        SizeProfile::of(ranked.len() as u32, |id| ranked[id as usize].order.size)
+        SizeProfile::of(ranked.len() as u64, |id| ranked[id as usize].order.size)
             .compressed(|id| ranked[id as usize].sample.size)
     });
     let sizes = sizes.with_validation(split);
@@ -99,6 +100,6 @@ fn compress_unevenly(ranked: &[Ranked]) -> bool {
     let training = &ranked[..ranked.partition_point(|it| !it.order.is_validation)];
     let is_compressed = training.iter().any(|Ranked { sample, .. }| sample.size != sample.uncompressed_size);
     let uncompressed =
-        || SizeProfile::of(training.len() as u32, |id| training[id as usize].sample.uncompressed_size);
+        || SizeProfile::of(training.len() as u64, |id| training[id as usize].sample.uncompressed_size);
     is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].sample.size)
 }

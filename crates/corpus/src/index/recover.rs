@@ -17,7 +17,7 @@ pub fn index_the_oldest(
     location: &Location,
     manifest_path: &Path,
     selection: &Selection,
-    samples: u32,
+    samples: u64,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let mut options =

@@ -24,7 +24,7 @@ pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Resul
     ranked.par_sort_unstable();
     let sizes = SizeProfile::of(synthetic.samples, |sample| ranked[sample as usize].0);
 
-    meter.begin(IndexStage::Hashing, synthetic.samples.into(), sizes.bytes());
+    meter.begin(IndexStage::Hashing, synthetic.samples, sizes.bytes());
     let entry = |sample| {
         let (size, _, number) = ranked[sample as usize];
         let hash = synthetic.hash(number);

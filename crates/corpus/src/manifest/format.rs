@@ -208,9 +208,9 @@ impl Entry {
 }
 
 pub fn slot_offset(sample: SampleId, slot_bytes: usize) -> u64 {
-    HEADER_BYTES as u64 + u64::from(sample) * slot_bytes as u64
+    HEADER_BYTES as u64 + sample * slot_bytes as u64
 }
 
 pub fn slot_seed(salt: u64, sample: SampleId) -> u64 {
-    salt.wrapping_add(sample.into())
+    salt.wrapping_add(sample)
 }

@@ -15,7 +15,9 @@ use crate::{
 
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
     let origin = Origin::Files(Files::default());
-    Draft { origin, sizes: SizeProfile::of(samples, |_| 6), slot_bytes: 64, entry }.write(path).unwrap()
+    Draft { origin, sizes: SizeProfile::of(samples.into(), |_| 6), slot_bytes: 64, entry }
+        .write(path)
+        .unwrap()
 }
 
 fn entry(key: &[u8], path_bytes: usize, offset: u64) -> Entry {

@@ -20,7 +20,7 @@ use super::{
 use crate::{CorpusError, seal::seal};
 
 /// The digest is a hash of the hashes of blocks of this many labels. Changing it changes every job's id.
-const BLOCK_SAMPLES: u32 = 4096;
+const BLOCK_SAMPLES: u64 = 4096;
 
 /// A manifest that is ready to be written.
 pub struct Draft<'a> {

@@ -138,7 +138,7 @@ pub fn read_all(location: &Location, manifest: &Manifest) -> Samples {
     let labels = labels(manifest);
     assert_eq!(corpus.digest(), manifest.digest());
     assert_eq!(labels.iter().map(|label| label.size).sum::<u64>(), manifest.sizes().bytes());
-    assert!(corpus.label(labels.len() as u32).is_err());
+    assert!(corpus.label(labels.len() as u64).is_err());
 
     let check = |label: &Label| {
         assert_eq!(&corpus.label(label.sample).unwrap(), label);

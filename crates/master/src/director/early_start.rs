@@ -132,8 +132,12 @@ impl Director {
         let (state, link) = (&self.state, &self.log.link);
         let in_hand_bytes =
             link.bits_per_second.map_or(IN_HAND_BYTES, |bits| IN_HAND_BYTES.min(bits / 8 / 2));
-        let slice_samples = self.spec().sizes.samples().div_ceil(state.roster.members.count());
-        SegmentScheduler::in_reading_order(self.spec().sizes.bytes(), slice_samples, in_hand_bytes)
+        let slice_samples = self.spec().sizes.samples().div_ceil(state.roster.members.count().into());
+        SegmentScheduler::in_reading_order(
+            self.spec().sizes.bytes(),
+            slice_samples.try_into().unwrap_or(u32::MAX),
+            in_hand_bytes,
+        )
     }
 
     /// Turns the stream to the segments that trainers wait for, or will read first, and takes those away from a

@@ -102,7 +102,7 @@ impl Director {
 
         let sizes = &self.spec().sizes;
         let bits =
-            8.0 * held.saturating_sub(held_then) as f64 * sizes.bytes() as f64 / f64::from(sizes.samples());
+            8.0 * held.saturating_sub(held_then) as f64 * sizes.bytes() as f64 / sizes.samples() as f64;
         let workers = self.members().filter(|(_, slot)| !slot.is_ready(goal.id)).count();
         let cap = self.log.link.peers.and_then(|peers| peers.bits_per_second);
         let least = cap.map_or(u64::MAX, |cap| cap / LEAST_PARTS_OF_THE_CAP).min(LEAST_BITS_PER_SECOND);

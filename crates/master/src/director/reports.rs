@@ -82,10 +82,8 @@ impl Director {
             ToMaster::NeedsPage { goal, page } => {
                 let asker = slot.link.filter(|_| !page.is_last);
                 // Only members have needs, so no other caller is given memory for them.
-                let most_samples = slot
-                    .index
-                    .and(self.job.as_ref())
-                    .map_or(0, |job| 2 * u64::from(job.spec.sizes.samples()));
+                let most_samples =
+                    slot.index.and(self.job.as_ref()).map_or(0, |job| 2 * job.spec.sizes.samples());
                 if let Some(needs) = slot.told.partial_needs.add(page, most_samples) {
                     self.take_needs(name, goal, needs, out);
                 }

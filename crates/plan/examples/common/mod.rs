@@ -13,8 +13,8 @@ pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
     let mut sizes: Vec<u64> =
         (0..draws.into()).map(|draw| (16e3 * (sigma * (normal(draw) - sigma / 2.0)).exp()) as u64).collect();
     sizes.sort_unstable();
-    let size = |sample: u32| sizes[(u64::from(sample) * u64::from(draws) / u64::from(samples)) as usize];
-    JobSpec::of_sizes(scheme, 2.0, SizeProfile::of(samples, size))
+    let size = |sample: u64| sizes[(sample * u64::from(draws) / u64::from(samples)) as usize];
+    JobSpec::of_sizes(scheme, 2.0, SizeProfile::of(samples.into(), size))
 }
 
 /// The `position`-th argument of the command line, counting from 1.

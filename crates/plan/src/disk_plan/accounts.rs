@@ -6,16 +6,16 @@ use super::{
     budget::Budget,
     cohorts::{Cohort, Cohorts, Departure},
     entry::{Entry, Place, ValidationTotals},
-    sample_map::SampleMap,
+    record_map::RecordMap,
     share::Share,
     victim::{Claim, Victim},
 };
-use crate::{Arrival, Holding, SampleId, SizeProfile, Stream};
+use crate::{Arrival, Holding, RecordId, SampleId, SizeProfile, Stream};
 
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
     pub(super) stream: Stream,
-    pub(super) entries: SampleMap<Entry>,
+    pub(super) entries: RecordMap<Entry>,
     pub(super) cohorts: Cohorts,
     /// In stream order, each with the number of its wants that are still to come.
     pub(super) arrivals: Vec<(Arrival, u32)>,
@@ -24,12 +24,12 @@ pub struct DiskPlan {
     pub(super) slice_missing: u32,
     pub(super) slice_samples: u32,
     /// No longer of use, but to be freed only once what they yielded is durable.
-    pub(super) spent: Vec<SampleId>,
+    pub(super) spent: Vec<RecordId>,
     /// Samples of the readable slice that the coming layout has no place for.
     pub(super) outgoing_samples: u32,
     pub(super) pinned_samples: u32,
     /// Those of them that trainers have discarded, the first to go first.
-    pub(super) kept_discards: VecDeque<SampleId>,
+    pub(super) kept_discards: VecDeque<RecordId>,
     /// See [`Self::pin_slice_as_it_comes`].
     pins_slice: bool,
 
@@ -65,16 +65,17 @@ impl DiskPlan {
         share: Share,
         sizes: &SizeProfile,
         budget: Budget,
-        held: impl IntoIterator<Item = (SampleId, u64)>,
+        held: impl IntoIterator<Item = (RecordId, u64)>,
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
         let held: Vec<_> = held.into_iter().collect();
-        let placed = share.holdings.iter().map(|it| it.sample).chain(share.validation.iter().copied());
+        let placed =
+            share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
         let samples = placed.chain(held.iter().map(|it| it.0)).collect();
-        let mut entries = SampleMap::new(samples, |sample| Entry::new(sizes.bounds(sample).0, Place::None));
+        let mut entries = RecordMap::new(samples, |record| Entry::new(sizes.bounds(record).0, Place::None));
         for &holding in &share.holdings {
-            let entry = &mut entries[holding.sample];
+            let entry = &mut entries[holding.record];
             entry.place = holding
                 .due
                 .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
@@ -83,22 +84,22 @@ impl DiskPlan {
                 Some(Departure::after(holding)),
             );
         }
-        for &sample in &share.validation {
-            let entry = &mut entries[sample];
+        for record in share.validation.iter().copied().map(RecordId::from) {
+            let entry = &mut entries[record];
             (entry.place, entry.departure) =
-                (Place::Validation, Some(Departure::after(Holding { sample, due: None })));
+                (Place::Validation, Some(Departure::after(Holding { record, due: None })));
         }
         for &last_use in &share.last_uses {
-            if let Some(departure) = entries.get_mut(last_use.sample).and_then(|it| it.departure.as_mut()) {
+            if let Some(departure) = entries.get_mut(last_use.record).and_then(|it| it.departure.as_mut()) {
                 *departure = Departure::at(last_use);
             }
         }
-        for (sample, size) in held {
-            let entry = &mut entries[sample];
+        for (record, size) in held {
+            let entry = &mut entries[record];
             (entry.size, entry.held, entry.departure) = (size, true, None);
         }
-        for sample in pinned {
-            if let Some(entry) = entries.get_mut(sample) {
+        for record in pinned {
+            if let Some(entry) = entries.get_mut(record.into()) {
                 entry.pinned = entry.held;
             }
         }
@@ -109,7 +110,7 @@ impl DiskPlan {
             sizes: sizes.clone(),
             stream: share.stream,
             cohorts: Cohorts::of(
-                entries.iter().filter_map(|(sample, it)| Some((it.departure?, sizes.estimate(sample)))),
+                entries.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
             ),
             arrivals: Vec::new(),
             awaited: 0,
@@ -146,33 +147,35 @@ impl DiskPlan {
         plan
     }
 
-    pub fn holds(&self, sample: SampleId) -> bool {
-        self.is(sample, |entry| entry.held)
+    pub fn holds(&self, record: impl Into<RecordId>) -> bool {
+        self.is(record.into(), |entry| entry.held)
     }
 
-    pub fn is_pinned(&self, sample: SampleId) -> bool {
-        self.is(sample, |entry| entry.pinned)
+    pub fn is_pinned(&self, record: impl Into<RecordId>) -> bool {
+        self.is(record.into(), |entry| entry.pinned)
     }
 
     /// The sample now takes up room, which [`Self::make_room`] found for it.
-    pub fn stored(&mut self, sample: SampleId, size: u64) {
-        self.learn_size(sample, size);
-        let is_read = self.pins_slice && self.is(sample, |entry| entry.place == Place::Slice);
-        self.update(sample, |entry| (entry.held, entry.pinned) = (true, entry.pinned || is_read));
-        if self.is_pinned(sample) {
+    pub fn stored(&mut self, record: impl Into<RecordId>, size: u64) {
+        let record = record.into();
+        self.learn_size(record, size);
+        let is_read = self.pins_slice && self.is(record, |entry| entry.place == Place::Slice);
+        self.update(record, |entry| (entry.held, entry.pinned) = (true, entry.pinned || is_read));
+        if self.is_pinned(record) {
             self.kept_room_bytes = self.kept_room_bytes.saturating_sub(size);
         }
     }
 
     /// The sample is off the disk, for whatever reason.
-    pub fn removed(&mut self, sample: SampleId) {
-        self.update(sample, |entry| entry.held = false);
+    pub fn removed(&mut self, record: impl Into<RecordId>) {
+        self.update(record.into(), |entry| entry.held = false);
     }
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
-    pub fn pin(&mut self, sample: SampleId) {
-        self.entries.get_or_insert(sample, || Entry::new(self.sizes.bounds(sample).0, Place::None));
-        self.update(sample, |entry| entry.pinned = true);
+    pub fn pin(&mut self, record: impl Into<RecordId>) {
+        let record = record.into();
+        self.entries.get_or_insert(record, || Entry::new(self.sizes.bounds(record).0, Place::None));
+        self.update(record, |entry| entry.pinned = true);
     }
 
     /// Trainers read the coming slice already. So its samples are pinned as they come. To pin one that is
@@ -182,20 +185,21 @@ impl DiskPlan {
     }
 
     /// Whether a trainer that wants this sample has to wait for the stream.
-    pub fn is_on_its_way(&self, sample: SampleId) -> bool {
-        self.pins_slice && self.awaits(sample)
+    pub fn is_on_its_way(&self, record: impl Into<RecordId>) -> bool {
+        self.pins_slice && self.awaits(record.into())
     }
 
-    pub fn unpin(&mut self, sample: SampleId) {
-        if self.is(sample, |entry| entry.is_kept_discard) {
-            let place = self.kept_discards.iter().position(|&kept| kept == sample);
+    pub fn unpin(&mut self, record: impl Into<RecordId>) {
+        let record = record.into();
+        if self.is(record, |entry| entry.is_kept_discard) {
+            let place = self.kept_discards.iter().position(|&kept| kept == record);
             self.kept_discards.remove(place.expect("a kept discard is listed"));
         }
-        self.update(sample, |entry| (entry.pinned, entry.is_kept_discard) = (false, false));
+        self.update(record, |entry| (entry.pinned, entry.is_kept_discard) = (false, false));
     }
 
     pub fn pinned(&self) -> Vec<SampleId> {
-        self.sorted(|entry| entry.pinned)
+        self.sorted_samples(|entry| entry.pinned)
     }
 
     /// Whether trainers want a sample that is not held. It takes a pass over all samples.
@@ -203,37 +207,38 @@ impl DiskPlan {
         self.entries.values().any(|entry| entry.pinned && !entry.held)
     }
 
-    pub fn held(&self) -> Vec<SampleId> {
+    pub fn held(&self) -> Vec<RecordId> {
         self.sorted(|entry| entry.held)
     }
 
     /// Samples that have lost their use since the last call. They stay held, for [`Self::remove_if_spent`].
-    pub fn take_newly_spent(&mut self) -> Vec<SampleId> {
+    pub fn take_newly_spent(&mut self) -> Vec<RecordId> {
         std::mem::take(&mut self.spent)
     }
 
     /// Leaves in the list, and counts as removed, those that are still held and still of no use.
-    pub fn remove_if_spent(&mut self, samples: &mut Vec<SampleId>) {
-        samples.retain(|&sample| {
-            let is_spent = self.is(sample, |entry| entry.held && entry.worth() == Place::None);
+    pub fn remove_if_spent(&mut self, samples: &mut Vec<RecordId>) {
+        samples.retain(|&record| {
+            let is_spent = self.is(record, |entry| entry.held && entry.worth() == Place::None);
             if is_spent {
-                self.removed(sample);
+                self.removed(record);
             }
             is_spent
         });
     }
 
     /// Both of the above at once. Unless all that was stored is durable, a crash may then cost plain sends.
-    pub fn take_spent(&mut self) -> Vec<SampleId> {
+    pub fn take_spent(&mut self) -> Vec<RecordId> {
         let mut spent = self.take_newly_spent();
         self.remove_if_spent(&mut spent);
         spent
     }
 
     /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
-    pub fn join_cohort(&mut self, sample: SampleId) -> Cohort {
-        let departure = self.entries.get_mut(sample).and_then(|entry| entry.departure.take());
-        let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(sample)));
+    pub fn join_cohort(&mut self, record: impl Into<RecordId>) -> Cohort {
+        let record = record.into();
+        let departure = self.entries.get_mut(record).and_then(|entry| entry.departure.take());
+        let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(record)));
         cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
     }
 
@@ -244,7 +249,7 @@ impl DiskPlan {
     }
 
     /// The coming slice, in ascending order.
-    pub fn slice(&self) -> Vec<SampleId> {
+    pub fn slice(&self) -> Vec<RecordId> {
         self.sorted(|entry| entry.place == Place::Slice)
     }
 
@@ -278,8 +283,8 @@ impl DiskPlan {
     }
 
     /// Sizes are known only roughly until a label tells, and a budget that follows the slice grows with them.
-    pub fn learn_size(&mut self, sample: SampleId, size: u64) {
-        let Some(entry) = self.entries.get_mut(sample).filter(|entry| !entry.held) else { return };
+    pub fn learn_size(&mut self, record: impl Into<RecordId>, size: u64) {
+        let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
         let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
         self.validation.replace(&Entry { size: was, ..*entry }, entry);
         if pinned {
@@ -292,8 +297,8 @@ impl DiskPlan {
     }
 
     /// Every change but of size that bears on the totals goes through here.
-    pub(super) fn update(&mut self, sample: SampleId, change: impl FnOnce(&mut Entry)) {
-        let Some(entry) = self.entries.get_mut(sample) else { return };
+    pub(super) fn update(&mut self, record: RecordId, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.entries.get_mut(record) else { return };
         let before = *entry;
         change(entry);
         let after = *entry;
@@ -310,21 +315,26 @@ impl DiskPlan {
             self.outgoing_samples - u32::from(before.is_outgoing()) + u32::from(after.is_outgoing());
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
-                self.spent.push(sample);
+                self.spent.push(record);
             }
             for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
                 if let Some(victims) = victims {
-                    victims.push(Victim::new(sample, &after, claim));
+                    victims.push(Victim::new(record, &after, claim));
                 }
             }
         }
     }
 
-    pub(super) fn is(&self, sample: SampleId, test: impl FnOnce(&Entry) -> bool) -> bool {
-        self.entries.get(sample).is_some_and(test)
+    pub(super) fn is(&self, record: RecordId, test: impl FnOnce(&Entry) -> bool) -> bool {
+        self.entries.get(record).is_some_and(test)
     }
 
-    pub(super) fn sorted(&self, test: impl Fn(&Entry) -> bool) -> Vec<SampleId> {
+    /// Leaves out XORs.
+    pub(super) fn sorted_samples(&self, test: impl Fn(&Entry) -> bool) -> Vec<SampleId> {
+        self.sorted(test).into_iter().filter_map(RecordId::sample).collect()
+    }
+
+    pub(super) fn sorted(&self, test: impl Fn(&Entry) -> bool) -> Vec<RecordId> {
         let mut samples: Vec<_> =
             self.entries.iter().filter(|(_, entry)| test(entry)).map(|(s, _)| s).collect();
         samples.sort();

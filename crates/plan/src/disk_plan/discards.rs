@@ -5,7 +5,7 @@
 //! another on the same samples has yet to read. See journal/no-gap-by-default.md.
 
 use super::accounts::DiskPlan;
-use crate::{Pace, SampleId};
+use crate::{Pace, RecordId};
 
 /// One sample in so many of the slice is kept. It also bounds how long a wrong pace can delay the stream.
 const MOST_KEPT_DIVISOR: u32 = 8;
@@ -22,16 +22,17 @@ pub enum Discard {
 
 impl DiskPlan {
     /// Trainers do not expect to read the sample again. It stays pinned until later discards push it out.
-    pub fn discard(&mut self, sample: SampleId, discard: Discard) {
-        let Some(entry) = self.entries.get_mut(sample).filter(|it| it.pinned && !it.is_kept_discard) else {
+    pub fn discard(&mut self, record: impl Into<RecordId>, discard: Discard) {
+        let record = record.into();
+        let Some(entry) = self.entries.get_mut(record).filter(|it| it.pinned && !it.is_kept_discard) else {
             return;
         };
         if !entry.held {
-            return self.unpin(sample);
+            return self.unpin(record);
         }
         entry.is_kept_discard = true;
         let place = if discard == Discard::Again { self.least_kept() } else { usize::MAX };
-        self.kept_discards.insert(place.min(self.kept_discards.len()), sample);
+        self.kept_discards.insert(place.min(self.kept_discards.len()), record);
         // Towards the end of the epoch the stream needs all the room, whatever the pace says.
         self.keep_at_most((self.slice_samples / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize);
     }
@@ -45,15 +46,15 @@ impl DiskPlan {
     }
 
     /// The discards that are still pinned, the first to go first.
-    pub fn kept_discards(&self) -> Vec<SampleId> {
+    pub fn kept_discards(&self) -> Vec<RecordId> {
         self.kept_discards.iter().copied().collect()
     }
 
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.keep_at_most(0);
-        for sample in self.pinned() {
-            self.unpin(sample);
+        for record in self.pinned() {
+            self.unpin(record);
         }
         self.keep_room_for_trainers(0);
     }
@@ -88,17 +89,20 @@ mod tests {
     use std::ops::Range;
 
     use super::*;
-    use crate::{Arrival, Budget, Holding, SEGMENTS, Share, SizeProfile};
+    use crate::{Arrival, Budget, Holding, SEGMENTS, SampleId, Share, SizeProfile};
 
     const SIZE: u64 = 100;
 
     /// A full disk. Each segment brings one sample, for which one of the old slice must make way.
     fn after_reading(samples: Range<SampleId>) -> DiskPlan {
-        let holdings = (SEGMENTS..2 * SEGMENTS).map(|sample| Holding { sample, due: Some(0) }).collect();
-        let arrivals = (0..SEGMENTS).map(|segment| Arrival::plain(segment, SEGMENTS + segment)).collect();
+        let holdings = (SEGMENTS..2 * SEGMENTS).map(|sample| Holding::of(sample, Some(0))).collect();
+        let arrivals =
+            (0..SEGMENTS).map(|segment| Arrival::plain(segment, (SEGMENTS + segment).into())).collect();
         let (share, bytes) = (Share { holdings, arrivals, ..Share::NONE }, u64::from(SEGMENTS) * SIZE);
-        let (sizes, held) = (SizeProfile::of(2 * SEGMENTS, |_| SIZE), (0..SEGMENTS).map(|it| (it, SIZE)));
-        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, 0..SEGMENTS, bytes);
+        let slice = 0..SampleId::from(SEGMENTS);
+        let (sizes, held) =
+            (SizeProfile::of(2 * slice.end, |_| SIZE), slice.clone().map(|it| (it.into(), SIZE)));
+        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, slice, bytes);
         for sample in samples {
             plan.discard(sample, Discard::First);
         }
@@ -109,7 +113,7 @@ mod tests {
     fn the_last_eighth_of_a_slice_is_kept_and_less_towards_the_end() {
         assert_eq!(after_reading(0..500).kept_discards(), Vec::from_iter(372..500));
         assert_eq!(after_reading(0..1000).kept_discards(), Vec::from_iter(976..1000));
-        assert_eq!(after_reading(0..SEGMENTS).pinned(), []);
+        assert_eq!(after_reading(0..SEGMENTS.into()).pinned(), []);
     }
 
     /// The headroom is 16 samples here.

@@ -4,25 +4,25 @@
 //! So together those hold no more than their coming slices, and one of them has its whole spare free.
 
 use super::{accounts::DiskPlan, entry::Place};
-use crate::{SampleId, Stream};
+use crate::{RecordId, SampleId, Stream};
 
 impl DiskPlan {
     pub(super) fn begin_exchange(&mut self, last_slice: &[SampleId]) {
-        for &sample in last_slice {
-            if self.is(sample, |entry| entry.held && entry.place == Place::None) {
-                self.update(sample, |entry| entry.place = Place::Owed);
+        for record in last_slice.iter().copied().map(RecordId::from) {
+            if self.is(record, |entry| entry.held && entry.place == Place::None) {
+                self.update(record, |entry| entry.place = Place::Owed);
             }
         }
         let kept = self.entries.iter().filter(|(_, entry)| entry.place <= Place::Owed);
         self.exchange_bytes = kept
-            .map(|(sample, entry)| if entry.held { entry.size } else { self.sizes.bounds(sample).1 })
+            .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until
     /// [`Self::stop_awaiting`].
-    pub fn await_from_peer(&mut self, sample: SampleId) {
-        if let Some(entry) = self.entries.get_mut(sample).filter(|entry| !entry.awaited) {
+    pub fn await_from_peer(&mut self, record: impl Into<RecordId>) {
+        if let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.awaited) {
             entry.awaited = true;
             self.awaited += 1;
         }
@@ -44,20 +44,21 @@ impl DiskPlan {
     }
 
     /// The sample's next owner will not ask for it again.
-    pub fn hand_over(&mut self, sample: SampleId) {
-        if self.is(sample, |entry| entry.place == Place::Owed) {
-            self.update(sample, |entry| entry.place = Place::HandedOver);
+    pub fn hand_over(&mut self, record: impl Into<RecordId>) {
+        let record = record.into();
+        if self.is(record, |entry| entry.place == Place::Owed) {
+            self.update(record, |entry| entry.place = Place::HandedOver);
         }
     }
 
-    pub fn handed_over(&self) -> Vec<SampleId> {
+    pub fn handed_over(&self) -> Vec<RecordId> {
         self.sorted(|entry| entry.place == Place::HandedOver)
     }
 
     /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
     pub fn stop_owing(&mut self) {
-        for sample in self.sorted(|entry| entry.place == Place::Owed) {
-            self.hand_over(sample);
+        for record in self.sorted(|entry| entry.place == Place::Owed) {
+            self.hand_over(record);
         }
     }
 }

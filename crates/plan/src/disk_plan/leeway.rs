@@ -7,7 +7,7 @@
 use super::accounts::DiskPlan;
 
 /// With fewer workers than this, the unluckiest is not far behind the rest, and its losses weigh more.
-const MIN_WORKERS: u32 = 16;
+const MIN_WORKERS: u64 = 16;
 
 /// The leeway is so many spares divided by the square root of the slice's length, as chance goes with that
 /// root. It is never more than a fifth of the spare.
@@ -17,7 +17,7 @@ impl DiskPlan {
     /// What is left of the leeway. It makes up only for bad luck: a shortage that all workers have would cost
     /// more link time than it won.
     pub(super) fn leeway_bytes(&self) -> u64 {
-        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.slice_samples {
+        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.slice_samples.into() {
             return 0;
         }
         let spare_bytes = self.limit().saturating_sub(self.incoming_bytes + self.validation.bytes);
@@ -35,13 +35,13 @@ mod tests {
 
     /// Each segment brings one sample to a full disk. The layout keeps all but the last of the old slice of
     /// 900, so discarding the others frees nothing.
-    fn full_disk(workers: u32, discarded: u32) -> DiskPlan {
-        let holding = |sample| Holding { sample, due: Some(u32::from(sample / 900 != 1)) };
+    fn full_disk(workers: u64, discarded: u64) -> DiskPlan {
+        let holding = |sample: u64| Holding::of(sample, Some(u32::from(sample / 900 != 1)));
         let holdings = (0..2700).filter(|&sample| sample != 899).map(holding).collect();
-        let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + segment)).collect();
+        let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + u64::from(segment))).collect();
         let share = Share { holdings, arrivals, ..Share::NONE };
         let (sizes, budget) = (SizeProfile::of(900 * workers, |_| SIZE), Budget::Fixed(1800 * SIZE));
-        let held = (0..900).chain(1800..2700).map(|sample| (sample, SIZE));
+        let held = (0..900).chain(1800..2700).map(|sample| (sample.into(), SIZE));
         let mut plan = DiskPlan::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
         for sample in 0..discarded {
             plan.unpin(sample);

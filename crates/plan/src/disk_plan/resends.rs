@@ -6,7 +6,7 @@
 
 use super::{accounts::DiskPlan, entry::Place};
 use crate::{
-    Arrival, Epoch, SampleId, Stream,
+    Arrival, Epoch, RecordId, Stream,
     needs::{RESEND_EPOCHS, resend_segment},
 };
 
@@ -35,13 +35,13 @@ impl DiskPlan {
                 && !(entry.held || entry.offered || offered.binary_search(&sample).is_ok())
             {
                 entry.is_resent = true;
-                arrivals.push(Arrival::plain(resend_segment(sample), sample));
+                arrivals.push(Arrival::plain(resend_segment(sample), sample.greatest_sample()));
             }
         }
     }
 
     /// What this worker still awaits of the resends, in stream order.
-    pub(super) fn resends(&self) -> Vec<SampleId> {
+    pub(super) fn resends(&self) -> Vec<RecordId> {
         let mut samples = self.sorted(|entry| entry.is_resent && entry.awaited);
         samples.sort_by_key(|&sample| resend_segment(sample));
         samples
@@ -49,7 +49,7 @@ impl DiskPlan {
 
     /// It goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
     fn is_far_below_the_layout(&self) -> bool {
-        let mean_bytes = self.sizes.bytes() as f64 / f64::from(self.sizes.samples());
+        let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
         let slice_bytes = mean_bytes * f64::from(self.slice_samples);
         let disk_bytes = self.budget.bytes(slice_bytes as u64) as f64;
         let copies = self.entries.values().filter(|it| matches!(it.place, Place::Slice | Place::DueIn(_)));
@@ -59,7 +59,7 @@ impl DiskPlan {
 }
 
 /// From 1 to [`RESEND_EPOCHS`], which means that it has its turn now.
-fn epochs_to_next_turn(epoch: Epoch, sample: SampleId) -> u32 {
+fn epochs_to_next_turn(epoch: Epoch, sample: RecordId) -> u32 {
     let period = u64::from(RESEND_EPOCHS);
-    (period - (epoch % period + u64::from(sample)) % period) as u32
+    (period - (epoch % period + sample.greatest_sample()) % period) as u32
 }

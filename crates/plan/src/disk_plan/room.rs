@@ -8,7 +8,7 @@ use super::{
     entry::{Entry, Place},
     victim::{Claim, Victim},
 };
-use crate::SampleId;
+use crate::RecordId;
 
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
@@ -59,25 +59,27 @@ impl DiskPlan {
 
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
     /// read the old slice, or peers have yet to take it, nothing is given up for the sake of the next.
-    pub fn may_fetch(&self, sample: SampleId, in_flight: u64) -> bool {
-        let fits = || self.has_room_to_spare(in_flight + self.sizes.bounds(sample).1);
-        self.entries.get(sample).is_some() && (self.is_urgent(sample) || fits())
+    pub fn may_fetch(&self, record: impl Into<RecordId>, in_flight: u64) -> bool {
+        let record = record.into();
+        let fits = || self.has_room_to_spare(in_flight + self.sizes.bounds(record).1);
+        self.entries.get(record).is_some() && (self.is_urgent(record) || fits())
     }
 
     /// Whether trainers wait for it, so that no room will come from them.
-    fn is_urgent(&self, sample: SampleId) -> bool {
+    fn is_urgent(&self, record: RecordId) -> bool {
         let is_urgent = |entry: &Entry| {
             entry.pinned
                 || (entry.place == Place::Validation && self.validation_fits())
                 || (self.outgoing_samples == 0 && self.kept_room_bytes == 0 && entry.place == Place::Slice)
         };
-        self.entries.get(sample).is_some_and(is_urgent)
+        self.entries.get(record).is_some_and(is_urgent)
     }
 
     /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.
-    pub fn make_room(&mut self, sample: SampleId, size: u64) -> Option<Vec<SampleId>> {
-        self.learn_size(sample, size);
-        let entry = self.entries[sample];
+    pub fn make_room(&mut self, record: impl Into<RecordId>, size: u64) -> Option<Vec<RecordId>> {
+        let record = record.into();
+        self.learn_size(record, size);
+        let entry = self.entries[record];
         let short = self.used_bytes.saturating_add(size).saturating_sub(self.limit());
         // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
         let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
@@ -87,7 +89,7 @@ impl DiskPlan {
         };
         if !entry.pinned {
             let victims = self.evict(short, Claim::Layout, may_take);
-            let lost = victims.as_deref().unwrap_or(std::slice::from_ref(&sample));
+            let lost = victims.as_deref().unwrap_or(std::slice::from_ref(&record));
             self.given_up_bytes += lost.iter().map(|&lost| self.entries[lost].size).sum::<u64>();
             return victims;
         }
@@ -98,14 +100,14 @@ impl DiskPlan {
 
     /// The samples to remove to come as near to a limit that has fallen as can be done without touching what
     /// trainers may read.
-    pub fn shed_excess(&mut self) -> Vec<SampleId> {
+    pub fn shed_excess(&mut self) -> Vec<RecordId> {
         let unpinned = self.entries.values().filter(|entry| entry.held && !entry.pinned);
         let excess = self.used_bytes.saturating_sub(self.limit()).min(unpinned.map(|entry| entry.size).sum());
         self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 
     /// The samples to remove to come as near to the limit as can be done without touching a slice.
-    pub fn shed_side_information(&mut self) -> Vec<SampleId> {
+    pub fn shed_side_information(&mut self) -> Vec<RecordId> {
         let side = self.entries.values().filter(|entry| entry.held && entry.worth() > Place::Slice);
         let excess = self.used_bytes.saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
         self.evict(excess, Claim::Layout, |victim, _| victim.worth() > Place::Slice).unwrap_or_default()
@@ -116,19 +118,19 @@ impl DiskPlan {
         bytes: u64,
         claim: Claim,
         may_take: impl Fn(&Entry, u64) -> bool,
-    ) -> Option<Vec<SampleId>> {
+    ) -> Option<Vec<RecordId>> {
         if bytes == 0 {
             return Some(Vec::new());
         }
         let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
             let held = self.entries.iter().filter(|(_, entry)| entry.held);
-            held.map(|(sample, entry)| Victim::new(sample, entry, claim)).collect::<BinaryHeap<_>>()
+            held.map(|(record, entry)| Victim::new(record, entry, claim)).collect::<BinaryHeap<_>>()
         });
         let (mut chosen, mut taken) = (Vec::new(), 0);
         while taken < bytes {
-            let Some(victim @ Victim { sample: Reverse(sample), .. }) = victims.pop() else { break };
-            let entry = &self.entries[sample];
-            if !entry.held || Victim::new(sample, entry, claim) != victim || chosen.last() == Some(&victim) {
+            let Some(victim @ Victim { record: Reverse(record), .. }) = victims.pop() else { break };
+            let entry = &self.entries[record];
+            if !entry.held || Victim::new(record, entry, claim) != victim || chosen.last() == Some(&victim) {
                 continue;
             }
             if !may_take(entry, taken) {
@@ -142,32 +144,32 @@ impl DiskPlan {
             victims.extend(chosen.drain(..));
         }
         self.victims[claim as usize] = Some(victims);
-        let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.sample.0).collect();
-        for &sample in &chosen {
-            self.removed(sample);
+        let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.record.0).collect();
+        for &record in &chosen {
+            self.removed(record);
         }
         (taken >= bytes).then_some(chosen)
     }
 
-    fn expected_size(&self, sample: SampleId, entry: &Entry) -> u64 {
-        if entry.held { entry.size } else { self.sizes.estimate(sample) }
+    fn expected_size(&self, record: RecordId, entry: &Entry) -> u64 {
+        if entry.held { entry.size } else { self.sizes.estimate(record) }
     }
 
     /// What the budget is expected to be once the coming slice has come.
     pub(super) fn expected_limit(&self) -> u64 {
         let bytes_in = |place| -> u64 {
             let placed = self.entries.iter().filter(|(_, entry)| entry.place == place);
-            placed.map(|(sample, entry)| self.expected_size(sample, entry)).sum()
+            placed.map(|(record, entry)| self.expected_size(record, entry)).sum()
         };
         self.budget.bytes(self.outgoing_bytes.max(bytes_in(Place::Slice)) + bytes_in(Place::Validation))
     }
 
     /// Divides the coming layout at the `limit`. Returns the missing samples within it, and the held ones beyond.
-    pub(super) fn divide_layout(&self, limit: u64) -> (Vec<SampleId>, Vec<SampleId>) {
+    pub(super) fn divide_layout(&self, limit: u64) -> (Vec<RecordId>, Vec<RecordId>) {
         let placed = || {
             let placed = self.entries.iter().filter(|(_, entry)| entry.place < Place::Keepsake);
             placed
-                .map(|(sample, entry)| (entry.place, !entry.held, sample, self.expected_size(sample, entry)))
+                .map(|(record, entry)| (entry.place, !entry.held, record, self.expected_size(record, entry)))
         };
         if placed().map(|(.., size)| size).sum::<u64>() <= limit {
             return (self.sorted(|entry| entry.place != Place::None && !entry.held), Vec::new());
@@ -176,12 +178,12 @@ impl DiskPlan {
         let mut layout: Vec<_> = placed().collect();
         layout.sort_unstable();
         let (mut within, mut beyond, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for (place, is_missing, sample, size) in layout {
+        for (place, is_missing, record, size) in layout {
             if place <= Place::Slice || bytes + size <= limit {
                 bytes += size;
-                within.extend(is_missing.then_some(sample));
+                within.extend(is_missing.then_some(record));
             } else {
-                beyond.extend((!is_missing).then_some(sample));
+                beyond.extend((!is_missing).then_some(record));
             }
         }
         (within, beyond)

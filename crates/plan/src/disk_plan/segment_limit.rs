@@ -38,16 +38,16 @@ impl DiskPlan {
         if self.is_unhindered() {
             return SEGMENTS;
         }
-        let most = |sample| self.sizes.bounds(sample).1 as i128;
+        let most = |record| self.sizes.bounds(record).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
-        for (sample, entry) in self.entries.iter() {
+        for (record, entry) in self.entries.iter() {
             if entry.held && entry.worth() >= Place::Keepsake {
                 room += i128::from(entry.size);
             } else if entry.is_fetched()
                 || (entry.pinned && !entry.held && !entry.awaited)
                 || (entry.awaited && self.stream != Stream::Step)
             {
-                room -= most(sample);
+                room -= most(record);
             }
         }
         if self.stream != Stream::Step {
@@ -57,9 +57,9 @@ impl DiskPlan {
         // Where stripes interleave, the room of side information counts only once it is free.
         let (mut segment_limit, ends_in_turn) = (SEGMENTS, !self.awaits_stripes());
         for arrival in self.awaited_arrivals() {
-            let coming = arrival.wants.iter().filter(|&&sample| self.entries[sample].awaited);
-            room -= coming.map(|&sample| most(sample)).sum::<i128>();
-            let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&sample| &self.entries[sample]);
+            let coming = arrival.wants.iter().filter(|&&record| self.entries[record].awaited);
+            room -= coming.map(|&record| most(record)).sum::<i128>();
+            let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&record| &self.entries[record]);
             let freed = used.filter(|e| {
                 e.held && e.worth() == Place::Decoding && e.uses == 1 && e.place >= Place::Keepsake
             });

@@ -1,6 +1,8 @@
 //! One worker's part in one stream.
 
-use crate::{Arrival, Epoch, Holding, LastUse, SampleId, Scheme, Stream, WorkerIx, scheme::merge_holdings};
+use crate::{
+    Arrival, Epoch, Holding, LastUse, RecordId, SampleId, Scheme, Stream, WorkerIx, scheme::merge_holdings,
+};
 
 #[derive(Clone, Debug)]
 pub struct Share {
@@ -34,9 +36,9 @@ impl Share {
     };
 
     /// For a worker that cannot take part: it wants nothing, and keeps what it has for when it can.
-    pub fn keeping(held: Vec<SampleId>) -> Self {
+    pub fn keeping(held: Vec<RecordId>) -> Self {
         Self {
-            holdings: held.into_iter().map(|sample| Holding { sample, due: None }).collect(),
+            holdings: held.into_iter().map(|record| Holding { record, due: None }).collect(),
             ..Self::NONE
         }
     }
@@ -45,19 +47,22 @@ impl Share {
     pub fn of_rest(stream: Stream, slice: &[SampleId]) -> Self {
         Self {
             stream,
-            holdings: slice.iter().map(|&sample| Holding { sample, due: Some(0) }).collect(),
+            holdings: slice.iter().map(|&sample| Holding::of(sample, Some(0))).collect(),
             ..Self::NONE
         }
     }
 
     /// The same, and what else is `held` stays for as long as there is room.
-    pub fn also_keeping(mut self, held: Vec<SampleId>) -> Self {
+    pub fn also_keeping(mut self, held: Vec<RecordId>) -> Self {
         self.holdings.extend(Self::keeping(held).holdings);
         Self { holdings: merge_holdings(self.holdings), ..self }
     }
 
     pub fn slice(&self) -> impl Iterator<Item = SampleId> {
-        self.holdings.iter().filter(|holding| holding.due == Some(0)).map(|holding| holding.sample)
+        self.holdings
+            .iter()
+            .filter(|holding| holding.due == Some(0))
+            .filter_map(|holding| holding.record.sample())
     }
 
     pub fn new(
@@ -65,18 +70,17 @@ impl Share {
         stream: Stream,
         epoch: Epoch,
         worker: WorkerIx,
-        samples: u32,
+        samples: u64,
     ) -> Self {
         if let Stream::Owners | Stream::Exchange = stream {
-            let holdings =
-                scheme.slice(epoch, worker).into_iter().map(|sample| Holding { sample, due: Some(0) });
+            let holdings = scheme.slice(epoch, worker).into_iter().map(|sample| Holding::of(sample, Some(0)));
             return Self { stream, holdings: holdings.collect(), ..Self::NONE };
         }
         let arrivals = if stream == Stream::Step { scheme.arrivals(epoch, worker) } else { Vec::new() };
         let mut holdings = scheme.holdings(epoch, worker);
         if stream == Stream::Everything {
-            let mut all: Vec<_> = (0..samples).map(|sample| Holding { sample, due: None }).collect();
-            holdings.into_iter().for_each(|holding| all[holding.sample as usize] = holding);
+            let mut all: Vec<_> = (0..samples).map(|sample| Holding::of(sample, None)).collect();
+            holdings.into_iter().for_each(|holding| all[holding.record.greatest_sample() as usize] = holding);
             holdings = all;
         }
         let (has_keepsakes, last_uses) =

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use super::{accounts::DiskPlan, entry::Place};
-use crate::{Arrival, MAX_PAYLOAD_BYTES, SampleId};
+use crate::{Arrival, MAX_PAYLOAD_BYTES, RecordId};
 
 /// About how many receivers the groups whose stripes interleave have together. To allow for more costs more than it saves.
 const RECEIVERS_IN_FLIGHT: u64 = 24;
@@ -20,31 +20,31 @@ const MOST_PACKETS: u64 = 4;
 impl DiskPlan {
     /// Settles what stays, so that nothing has to make way in the middle of the stream, however its stripes interleave.
     /// The layout has no room for the held samples that are `beyond_limit`.
-    pub(super) fn leave_room_for_stripes(&mut self, limit: u64, beyond_limit: Vec<SampleId>) {
+    pub(super) fn leave_room_for_stripes(&mut self, limit: u64, beyond_limit: Vec<RecordId>) {
         if !self.awaits_stripes() {
             return;
         }
-        for sample in beyond_limit {
-            self.update(sample, |entry| entry.place = Place::None);
+        for record in beyond_limit {
+            self.update(record, |entry| entry.place = Place::None);
         }
         let (forgone, peak_bytes) = self.side_information_in_the_way(limit);
-        for sample in forgone {
-            self.update(sample, |entry| entry.is_forgone = true);
+        for record in forgone {
+            self.update(record, |entry| entry.is_forgone = true);
         }
         let mut room = limit.saturating_sub(peak_bytes);
-        for sample in self.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
-            match room.checked_sub(self.most_bytes(sample)) {
+        for record in self.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
+            match room.checked_sub(self.most_bytes(record)) {
                 Some(left) => room = left,
-                None => self.update(sample, |entry| entry.place = Place::None),
+                None => self.update(record, |entry| entry.place = Place::None),
             }
         }
     }
 
     /// What must go for the stream to keep to the `limit`, and the most that the disk then holds.
-    fn side_information_in_the_way(&self, limit: u64) -> (Vec<SampleId>, u64) {
-        let size = |sample| self.most_bytes(sample);
+    fn side_information_in_the_way(&self, limit: u64) -> (Vec<RecordId>, u64) {
+        let size = |record| self.most_bytes(record);
         let is_only_side = |it| self.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
-        let share = u64::from(self.slice_samples) * RECEIVERS_IN_FLIGHT / u64::from(self.sizes.samples());
+        let share = u64::from(self.slice_samples) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
@@ -59,15 +59,15 @@ impl DiskPlan {
         let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
         let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
         for (number, arrival) in self.awaited_arrivals().enumerate() {
-            while let Some((_, sample)) = side.pop_front_if(|it| it.0 <= number) {
-                bytes -= size(sample);
+            while let Some((_, record)) = side.pop_front_if(|it| it.0 <= number) {
+                bytes -= size(record);
             }
             bytes += arrival.wants.iter().filter(|&&it| self.awaits(it)).map(|&it| size(it)).sum::<u64>();
             while bytes > limit
-                && let Some((_, sample)) = side.pop_back()
+                && let Some((_, record)) = side.pop_back()
             {
-                bytes -= size(sample);
-                forgone.push(sample);
+                bytes -= size(record);
+                forgone.push(record);
             }
             peak_bytes = bytes.max(peak_bytes);
         }
@@ -75,8 +75,8 @@ impl DiskPlan {
     }
 
     /// Whether the stream does without it. Its room may then be taken at any time, so nothing should be decoded with it.
-    pub fn is_forgone(&self, sample: SampleId) -> bool {
-        self.is(sample, |entry| entry.is_forgone)
+    pub fn is_forgone(&self, record: impl Into<RecordId>) -> bool {
+        self.is(record.into(), |entry| entry.is_forgone)
     }
 
     pub(super) fn awaits_stripes(&self) -> bool {
@@ -93,8 +93,8 @@ impl DiskPlan {
         wants.iter().chain(uses).any(|&it| self.most_bytes(it).saturating_mul(packets) > MAX_PAYLOAD_BYTES)
     }
 
-    fn most_bytes(&self, sample: SampleId) -> u64 {
-        let held = self.entries.get(sample).filter(|entry| entry.held);
-        held.map_or(self.sizes.bounds(sample).1, |entry| entry.size)
+    fn most_bytes(&self, record: RecordId) -> u64 {
+        let held = self.entries.get(record).filter(|entry| entry.held);
+        held.map_or(self.sizes.bounds(record).1, |entry| entry.size)
     }
 }

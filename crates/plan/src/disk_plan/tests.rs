@@ -8,14 +8,14 @@ const SIZE: u64 = 100;
 /// Trainers read 0 and 1. Sample 1 decodes 10 and 11, and sample 2 decodes 12 and 13.
 fn plan(budget_samples: u64, held: &[SampleId]) -> DiskPlan {
     let holdings =
-        [(10, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding { sample, due: Some(due) });
+        [(10_u64, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding::of(sample, Some(due)));
     let arrivals = vec![
-        Arrival { segment: 700, wants: smallvec![12, 13], uses: smallvec![2] },
-        Arrival { segment: 300, wants: smallvec![10, 11], uses: smallvec![1] },
+        Arrival { segment: 700, wants: smallvec![12.into(), 13.into()], uses: smallvec![2.into()] },
+        Arrival { segment: 300, wants: smallvec![10.into(), 11.into()], uses: smallvec![1.into()] },
     ];
     let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
-    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample, SIZE)), [0, 1], 2 * SIZE)
+    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample.into(), SIZE)), [0, 1], 2 * SIZE)
 }
 
 fn receive(plan: &mut DiskPlan, sample: SampleId) -> Option<Vec<SampleId>> {
@@ -23,13 +23,13 @@ fn receive(plan: &mut DiskPlan, sample: SampleId) -> Option<Vec<SampleId>> {
     let evicted = plan.make_room(sample, SIZE)?;
     plan.stored(sample, SIZE);
     assert!(plan.used_bytes() <= plan.limit());
-    Some(evicted)
+    evicted.into_iter().map(|record| record.sample()).collect()
 }
 
 #[test]
 fn a_worker_on_the_layout_has_no_exceptions_and_a_wiped_one_lacks_its_side_information() {
     assert_eq!(plan(4, &[0, 1, 2]).needs(), Needs::NO_EXCEPTIONS);
-    assert_eq!(plan(4, &[]).needs(), Needs { lacks: vec![1, 2], ..Needs::NO_EXCEPTIONS });
+    assert_eq!(plan(4, &[]).needs(), Needs { lacks: vec![1.into(), 2.into()], ..Needs::NO_EXCEPTIONS });
 }
 
 #[test]
@@ -44,7 +44,7 @@ fn a_search_for_room_ends_at_the_first_sample_that_trainers_may_read() {
 
 #[test]
 fn a_small_disk_asks_only_for_what_fits() {
-    assert_eq!(plan(3, &[]).needs().wanted, Wanted::AllBut(vec![13]));
+    assert_eq!(plan(3, &[]).needs().wanted, Wanted::AllBut(vec![13.into()]));
     assert_eq!(plan(1, &[]).oversized_slice(), Some(2 * SIZE));
 }
 
@@ -66,7 +66,7 @@ fn side_information_is_freed_after_its_last_use_and_never_under_a_trainer() {
     let mut plan = plan(9, &[0, 1, 2, 5]);
     assert_eq!(plan.take_spent(), [5]);
     receive(&mut plan, 12);
-    assert_eq!(plan.take_spent(), []);
+    assert!(plan.take_spent().is_empty());
     for sample in [13, 10, 11] {
         receive(&mut plan, sample);
     }
@@ -97,8 +97,11 @@ fn what_the_stream_missed_is_fetched_only_if_it_is_in_the_slice() {
 #[test]
 fn side_information_that_cannot_be_used_yet_counts_as_lacking() {
     let plan = plan(4, &[0, 1, 2]);
-    assert_eq!(Vec::from_iter(plan.side_information()), [(300, 1), (700, 2)]);
-    assert_eq!(plan.needs_given(|sample| sample != 2), Needs { lacks: vec![2], ..Needs::NO_EXCEPTIONS });
+    assert_eq!(Vec::from_iter(plan.side_information()), [(300, 1.into()), (700, 2.into())]);
+    assert_eq!(
+        plan.needs_given(|sample| sample != 2),
+        Needs { lacks: vec![2.into()], ..Needs::NO_EXCEPTIONS }
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::entry::{Entry, Place, Rank};
-use crate::SampleId;
+use crate::RecordId;
 
 /// What room is wanted for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,18 +26,18 @@ pub(super) struct Victim {
     /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
     rank: Rank,
     /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
-    pub sample: Reverse<SampleId>,
+    pub record: Reverse<RecordId>,
 }
 
 impl Victim {
-    pub(super) fn new(sample: SampleId, entry: &Entry, claim: Claim) -> Self {
+    pub(super) fn new(record: RecordId, entry: &Entry, claim: Claim) -> Self {
         let worth = entry.worth();
         let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
         Self {
             is_cheap: worth >= Place::Keepsake || can_come_again,
             worth,
             rank: entry.rank(),
-            sample: Reverse(sample),
+            record: Reverse(record),
         }
     }
 }

@@ -4,7 +4,7 @@ use super::{
     accounts::DiskPlan,
     entry::{Entry, Place},
 };
-use crate::{Arrival, Needs, SampleId, Stream, Wanted};
+use crate::{Arrival, Needs, RecordId, SampleId, Stream, Wanted};
 
 /// Slices whose weights deviate by less, as a share of their mean, cost a budget little.
 const UNEVEN_DEVIATION: f64 = 0.15;
@@ -20,8 +20,8 @@ impl DiskPlan {
             let costs_nothing = !arrival.uses.is_empty()
                 && arrival.uses.iter().all(|&used| self.holds(used))
                 && !(may_have_stripes && self.is_striped(arrival));
-            for &sample in &arrival.wants {
-                let Some(entry) = self.entries.get_mut(sample) else { continue };
+            for &record in &arrival.wants {
+                let Some(entry) = self.entries.get_mut(record) else { continue };
                 (entry.offered, entry.arrival) = (true, Some(index as u32));
                 entry.awaited = costs_nothing && !entry.held;
             }
@@ -29,8 +29,8 @@ impl DiskPlan {
         let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
         let mut ration = self.ration_bytes();
         let (missing, beyond_limit) = self.divide_layout(limit);
-        for sample in missing {
-            let entry = &mut self.entries[sample];
+        for record in missing {
+            let entry = &mut self.entries[record];
             if entry.place == Place::Lasting {
                 let Some(left) = ration.checked_sub(entry.size) else { continue };
                 ration = left;
@@ -45,7 +45,7 @@ impl DiskPlan {
         self.awaited = self.entries.values().filter(|entry| entry.awaited).count() as u32;
         let await_arrival = |arrival: Arrival| {
             let to_come =
-                arrival.wants.iter().filter(|&&sample| self.is(sample, |entry| entry.awaited)).count();
+                arrival.wants.iter().filter(|&&record| self.is(record, |entry| entry.awaited)).count();
             if to_come > 0 {
                 for &used in &arrival.uses {
                     self.entries.get_or_insert(used, || Entry::new(0, Place::None));
@@ -61,10 +61,11 @@ impl DiskPlan {
     /// How much of its lasting copies the disk takes back in this epoch. A budget that holds the corpus only beside a
     /// mean slice loses much of it beside a light one, and all of that at once could cost over half of uncoded delivery.
     fn ration_bytes(&self) -> u64 {
-        let (corpus_bytes, workers) = (self.sizes.bytes(), self.sizes.samples() / self.slice_samples.max(1));
+        let (corpus_bytes, workers) =
+            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.slice_samples.max(1)));
         let has_shrunk = self.stream == Stream::Everything
             && self.budget.bytes(0) < corpus_bytes
-            && self.sizes.slice_deviation(workers) > UNEVEN_DEVIATION
+            && self.sizes.slice_deviation(workers as u32) > UNEVEN_DEVIATION
             && self.used_bytes > corpus_bytes / 3;
         if has_shrunk { corpus_bytes / RATION_DIVISOR } else { u64::MAX }
     }
@@ -75,7 +76,7 @@ impl DiskPlan {
     }
 
     /// As [`Self::needs`], if only those held samples that pass the test can be decoded with.
-    pub fn needs_given(&self, is_usable: impl Fn(SampleId) -> bool) -> Needs {
+    pub fn needs_given(&self, is_usable: impl Fn(RecordId) -> bool) -> Needs {
         if self.stream == Stream::Exchange {
             return Needs::NOTHING;
         }
@@ -86,12 +87,12 @@ impl DiskPlan {
             Wanted::AllBut(self.sorted(|entry| entry.offered && !entry.awaited))
         };
         let mut lacks = self.sorted(|entry| entry.uses > 0);
-        lacks.retain(|&sample| !(self.is(sample, |it| it.held && !it.is_forgone) && is_usable(sample)));
+        lacks.retain(|&record| !(self.is(record, |it| it.held && !it.is_forgone) && is_usable(record)));
         Needs { wanted, lacks, resends: self.resends() }
     }
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.
-    pub fn side_information(&self) -> impl Iterator<Item = (u32, SampleId)> {
+    pub fn side_information(&self) -> impl Iterator<Item = (u32, RecordId)> {
         self.awaited_arrivals().flat_map(|arrival| arrival.uses.iter().map(|&used| (arrival.segment, used)))
     }
 
@@ -104,27 +105,27 @@ impl DiskPlan {
     /// then the validation part, then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
         let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
-        samples.sort_by_cached_key(|&sample| (!self.entries[sample].pinned, self.entries[sample].place));
-        samples
+        samples.sort_by_cached_key(|&record| (!self.entries[record].pinned, self.entries[record].place));
+        samples.into_iter().filter_map(RecordId::sample).collect()
     }
 
     /// Whether the stream, or in an exchange a peer, has yet to bring it.
-    pub fn awaits(&self, sample: SampleId) -> bool {
-        self.is(sample, |entry| entry.awaited)
+    pub fn awaits(&self, record: impl Into<RecordId>) -> bool {
+        self.is(record.into(), |entry| entry.awaited)
     }
 
-    pub fn wants(&self, sample: SampleId) -> bool {
-        self.is(sample, |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
+    pub fn wants(&self, record: impl Into<RecordId>) -> bool {
+        self.is(record.into(), |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
     }
 
     /// Where in the stream the sample comes, if that is known.
-    pub fn segment_of(&self, sample: SampleId) -> Option<u32> {
-        Some(self.arrivals[self.entries.get(sample)?.arrival? as usize].0.segment)
+    pub fn segment_of(&self, record: impl Into<RecordId>) -> Option<u32> {
+        Some(self.arrivals[self.entries.get(record.into())?.arrival? as usize].0.segment)
     }
 
     /// The stream has done all it will for this sample, so its side information may go.
-    pub fn stop_awaiting(&mut self, sample: SampleId) {
-        let Some(entry) = self.entries.get_mut(sample) else { return };
+    pub fn stop_awaiting(&mut self, record: impl Into<RecordId>) {
+        let Some(entry) = self.entries.get_mut(record.into()) else { return };
         entry.restore = false;
         if !std::mem::take(&mut entry.awaited) {
             return;
@@ -142,8 +143,8 @@ impl DiskPlan {
 
     /// Nothing more will come from the stream.
     pub fn end_stream(&mut self) {
-        for sample in self.sorted(|entry| entry.awaited) {
-            self.stop_awaiting(sample);
+        for record in self.sorted(|entry| entry.awaited) {
+            self.stop_awaiting(record);
         }
     }
 }

@@ -62,7 +62,7 @@ impl Rest {
             self.division.runs(worker).cloned().collect()
         };
         let origins = Vec::from_iter(BTreeSet::from_iter(runs.iter().map(|run| run.origin)));
-        let slice_samples = self.spec.sizes.samples().div_ceil(self.first_members.count());
+        let slice_samples = self.spec.sizes.narrow_samples().div_ceil(self.first_members.count());
         let mut samples = vec![Vec::new(); runs.len()];
         for origins in origins.chunks((SAMPLES_A_PASS / slice_samples).max(1) as usize) {
             let slices = self.first_slices(origins);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{SampleId, SizeProfile, search::first_where, segments::link_bytes};
+use crate::{NarrowId, SizeProfile, search::first_where, segments::link_bytes};
 
 /// No saving may make a lane shorter than this, since a sample only ever visits the seats of its lane.
 const MIN_CUT_LANE_LEN: u32 = 16;
@@ -15,9 +15,9 @@ const GREAT_SAVING: f64 = 0.06;
 
 /// Samples that cost the same in every epoch, because each phase has equally many of their bytes.
 pub(super) struct Band {
-    pub samples: Range<SampleId>,
+    pub samples: Range<NarrowId>,
     /// One range for each phase. Together they are `samples`.
-    pub phases: Vec<Range<SampleId>>,
+    pub phases: Vec<Range<NarrowId>>,
     /// Whether each range holds the samples with its own numbers, and so is a narrower band for free.
     /// Otherwise it holds as many, drawn at random from the whole band.
     pub is_sorted: bool,
@@ -26,7 +26,7 @@ pub(super) struct Band {
 }
 
 impl Band {
-    pub fn new(sizes: &SizeProfile, samples: Range<SampleId>, rotation_epochs: u32) -> Self {
+    pub fn new(sizes: &SizeProfile, samples: Range<NarrowId>, rotation_epochs: u32) -> Self {
         let count = (samples.len() as u32 / MIN_LANE_LEN).clamp(1, rotation_epochs);
         let mixed = Self {
             phases: equal_pieces(samples.clone(), count).collect(),
@@ -53,7 +53,7 @@ impl Band {
             (halves, saving)
         };
         let allowed = start.saturating_add(min_len)..end.saturating_sub(min_len - 1);
-        let choices = sizes.runs(allowed).map(|(run, _)| cut_at(run.start));
+        let choices = sizes.narrow_runs(allowed).map(|(run, _)| cut_at(run.start));
         choices.filter(|(_, saving)| is_worthwhile(sizes, *saving)).max_by(|(_, a), (_, b)| a.total_cmp(b))
     }
 }
@@ -66,7 +66,7 @@ pub(super) fn cut(sizes: &SizeProfile, bands: Vec<Band>) -> Vec<Band> {
         let savings = bands.iter().enumerate().filter_map(|(index, (cut, _))| Some((index, cut.as_ref()?.1)));
         let best = savings.max_by(|(_, a), (_, b)| a.total_cmp(b));
         let is_allowed = |&(_, saving): &(usize, f64)| {
-            made < most_cuts(sizes.samples()) || saving > GREAT_SAVING * sizes.bytes() as f64
+            made < most_cuts(sizes.narrow_samples()) || saving > GREAT_SAVING * sizes.bytes() as f64
         };
         let Some((index, _)) = best.filter(is_allowed) else { break };
         let (halves, _) = bands[index].0.take().expect("it has a saving");
@@ -83,16 +83,16 @@ fn most_cuts(samples: u32) -> u32 {
 
 /// Whether more lanes of like sizes save as large a fraction of the bytes as each biases the statistics.
 fn is_worthwhile(sizes: &SizeProfile, saving: f64) -> bool {
-    saving * f64::from(sizes.samples().isqrt()) > sizes.bytes() as f64
+    saving * f64::from(sizes.narrow_samples().isqrt()) > sizes.bytes() as f64
 }
 
-pub(super) fn equal_pieces(range: Range<SampleId>, count: u32) -> impl Iterator<Item = Range<SampleId>> {
+pub(super) fn equal_pieces(range: Range<NarrowId>, count: u32) -> impl Iterator<Item = Range<NarrowId>> {
     let len = range.len() as u64;
     let bound = move |index: u32| range.start + (len * u64::from(index) / u64::from(count)) as u32;
     (0..count).map(move |index| bound(index)..bound(index + 1))
 }
 
-fn equal_bytes(sizes: &SizeProfile, samples: Range<SampleId>, count: u32) -> Vec<Range<SampleId>> {
+fn equal_bytes(sizes: &SizeProfile, samples: Range<NarrowId>, count: u32) -> Vec<Range<NarrowId>> {
     let bytes_before = |end| link_bytes(sizes, samples.start..end);
     let each = bytes_before(samples.end) / f64::from(count);
     let bound = |index| first_where(samples.clone(), |end| bytes_before(end) >= each * f64::from(index));
@@ -102,16 +102,16 @@ fn equal_bytes(sizes: &SizeProfile, samples: Range<SampleId>, count: u32) -> Vec
 
 /// Estimates the bytes lost to padding. A ring of three costs its two larger samples, so they go by how far
 /// the least of three random samples falls short of the mean.
-fn padding(sizes: &SizeProfile, samples: Range<SampleId>) -> f64 {
+fn padding(sizes: &SizeProfile, samples: Range<NarrowId>) -> f64 {
     let len = samples.len() as f64;
-    let all_three_from = |start: SampleId| {
+    let all_three_from = |start: NarrowId| {
         let fraction = f64::from(samples.end - start) / len;
         fraction * fraction * fraction
     };
-    let shortfall = |(run, size): (Range<SampleId>, f64)| {
+    let shortfall = |(run, size): (Range<NarrowId>, f64)| {
         size * (run.len() as f64 - len * (all_three_from(run.start) - all_three_from(run.end)))
     };
-    sizes.runs(samples.clone()).map(shortfall).sum()
+    sizes.narrow_runs(samples.clone()).map(shortfall).sum()
 }
 
 #[cfg(test)]
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_band_is_sorted_into_equal_bytes_only_where_that_saves_padding() {
-        let rising = SizeProfile::of(4_000, |sample| 1_000 + 10 * u64::from(sample));
+        let rising = SizeProfile::of(4_000, |sample| 1_000 + 10 * sample);
         let band = Band::new(&rising, 0..4_000, 4);
         assert!(band.is_sorted);
         for phase in band.phases {

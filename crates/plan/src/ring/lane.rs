@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::shape::{Move, Shape};
 use crate::{
-    Epoch, Permutation, RandomKey, SampleId,
+    Epoch, NarrowId, Permutation, RandomKey,
     permutation::{Batch, Divisor},
     seats::Seat,
 };
@@ -55,7 +55,7 @@ pub(super) struct Lane<'a> {
 /// Deals the samples of a band to its lanes at random.
 #[derive(Clone, Copy)]
 pub(super) struct BandOrder {
-    pub first: SampleId,
+    pub first: NarrowId,
     pub order: Permutation,
 }
 
@@ -67,13 +67,13 @@ enum Purpose {
 }
 
 impl Lane<'_> {
-    pub fn sample(&self, slot: Slot) -> SampleId {
+    pub fn sample(&self, slot: Slot) -> NarrowId {
         let number = self.seat(slot);
         self.mix.map_or(number, |mix| mix.first + mix.order.forward(number - mix.first))
     }
 
     /// The number of the seat that a sample of this lane's band counts as. It undoes [`Self::sample`].
-    pub fn number_of(&self, sample: SampleId) -> Seat {
+    pub fn number_of(&self, sample: NarrowId) -> Seat {
         self.mix.map_or(sample, |mix| mix.first + mix.order.inverse(sample - mix.first))
     }
 

@@ -12,7 +12,7 @@ use super::{
     strata::strata,
 };
 use crate::{
-    Epoch, JobSpec, Permutation, RandomKey, SampleId, SchemeKind, SizeProfile,
+    Epoch, JobSpec, NarrowId, Permutation, RandomKey, SampleId, SchemeKind, SizeProfile,
     seats::{Seat, Stratum},
     segments::{HEADER_BYTES, Segments, link_bytes},
 };
@@ -37,7 +37,7 @@ pub(super) struct Lanes {
 
 /// The samples that have one shape.
 struct Part {
-    samples: Range<SampleId>,
+    samples: Range<NarrowId>,
     shape: Shape,
     route: Vec<Move>,
 }
@@ -46,7 +46,7 @@ struct Part {
 struct LaneSpec {
     seats: Range<Seat>,
     /// The samples from which its own are drawn.
-    like: Range<SampleId>,
+    like: Range<NarrowId>,
     part: usize,
     first_phase: u32,
     mix: Option<BandOrder>,
@@ -87,7 +87,7 @@ impl Lanes {
         }
         Self {
             key,
-            era_rotations: era_rotations(sizes.samples()),
+            era_rotations: era_rotations(sizes.narrow_samples()),
             parts,
             lanes,
             strata: strata(sizes, &bands),
@@ -200,7 +200,7 @@ pub fn is_unbalanced_by_compression(
     for sample in 0..uncompressed.samples() {
         stored_before.push(stored_before[sample as usize] + HEADER_BYTES + stored_size(sample));
     }
-    let excess = |bytes: &dyn Fn(Range<SampleId>) -> f64| {
+    let excess = |bytes: &dyn Fn(Range<NarrowId>) -> f64| {
         let mut phases =
             Vec::from_iter(lanes.parts.iter().map(|it| vec![0.0; it.shape.rotation_epochs() as usize]));
         for LaneSpec { seats, like, part, first_phase, .. } in &lanes.lanes {
@@ -209,7 +209,7 @@ pub fn is_unbalanced_by_compression(
         }
         let if_all_were_heaviest =
             |part: &Vec<f64>| part.iter().copied().fold(0.0, f64::max) * part.len() as f64;
-        phases.iter().map(if_all_were_heaviest).sum::<f64>() / bytes(0..uncompressed.samples())
+        phases.iter().map(if_all_were_heaviest).sum::<f64>() / bytes(0..uncompressed.narrow_samples())
     };
     excess(&|ids| (stored_before[ids.end as usize] - stored_before[ids.start as usize]) as f64)
         > 2.0 * excess(&|ids| link_bytes(uncompressed, ids))
@@ -232,7 +232,7 @@ impl StepSegments {
 /// The one or two shapes that fill `disk` slices. The smallest samples get the shape with more copies:
 /// for the same bytes they are more numerous, so they spread more evenly over the workers.
 fn mix_shapes(sizes: &SizeProfile, disk: f64) -> Vec<Part> {
-    let samples = sizes.samples();
+    let samples = sizes.narrow_samples();
     let least_samples = |shape: Shape| LEAST_SAMPLES_A_PHASE * shape.rotation_epochs();
     // Shapes of up to two sources are always allowed, as even a tiny corpus should halve its bytes.
     let candidates =

@@ -35,7 +35,8 @@ pub use self::{
     returns::Excess,
 };
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, SampleId, Scheme, Stream, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, LastUse, Membership, NarrowId, SampleId, Scheme, Stream,
+    WorkerIx,
     scheme::merge_holdings,
     seats::{Seat, Seats},
     segments::Segments,
@@ -100,11 +101,11 @@ impl Scheme for RingScheme {
     fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {
         let mut slices = Vec::from_iter(workers.iter().flat_map(|&worker| self.seats.of(worker)));
         replay::seats_to_samples(&self.lanes, epoch, &mut slices);
-        slices
+        slices.into_iter().map(SampleId::from).collect()
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        let mut seats = samples.to_vec();
+        let mut seats = Vec::from_iter(samples.iter().map(|&sample| sample as NarrowId));
         replay::samples_to_seats(&self.lanes, epoch, &mut seats);
         seats.into_iter().map(|seat| self.seats.worker(seat)).collect()
     }

@@ -8,7 +8,7 @@ use super::{
     lanes::Lanes,
     shape::Move,
 };
-use crate::{Epoch, SampleId, permutation::Batch, seats::Seat};
+use crate::{Epoch, NarrowId, permutation::Batch, seats::Seat};
 
 /// Samples times rotations that are worth one more thread: about a tenth of a second.
 const WORK_A_THREAD: u64 = 1 << 24;
@@ -28,7 +28,7 @@ pub(super) fn seats_to_samples(lanes: &Lanes, epoch: Epoch, seats: &mut [Seat]) 
 }
 
 /// The inverse.
-pub(super) fn samples_to_seats(lanes: &Lanes, epoch: Epoch, samples: &mut [SampleId]) {
+pub(super) fn samples_to_seats(lanes: &Lanes, epoch: Epoch, samples: &mut [NarrowId]) {
     for sample in &mut *samples {
         *sample = lanes.of(*sample).number_of(*sample);
     }

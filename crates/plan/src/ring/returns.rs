@@ -24,7 +24,7 @@ pub struct Excess {
 }
 
 pub(crate) fn excess(spec: &JobSpec, members: &Membership) -> Excess {
-    let (lanes, samples, workers) = (Lanes::new(spec), spec.sizes.samples(), members.count());
+    let (lanes, samples, workers) = (Lanes::new(spec), spec.sizes.narrow_samples(), members.count());
     let by_chance = lanes.all().count() as f64 * f64::from(workers) / f64::from(samples);
     if by_chance < SLIGHT_EXCESS {
         return Excess { returns: by_chance, meetings: by_chance };

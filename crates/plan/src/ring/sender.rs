@@ -76,7 +76,7 @@ impl LaneCursor {
         for sample in lane.slots(numbers).map(|slot| slot as Slot) {
             let phases = (now..lane.shape.rotation_epochs()).chain(lane.shape.first_holder(now)..now);
             let owners = view.owners(view.rings.position(sample), phases);
-            emit(lane.sample(sample), &owners);
+            emit(lane.sample(sample).into(), &owners);
         }
     }
 }
@@ -107,7 +107,7 @@ impl RotationView<'_> {
     fn coded_group(&self, ring: &Ring, emit: &mut dyn FnMut(&Group)) {
         let members: SmallVec<[Slot; 8]> = ring.clone().map(|position| self.rings.sample(position)).collect();
         let samples: SmallVec<[SampleId; 4]> =
-            members.iter().map(|&member| self.lane.sample(member)).collect();
+            members.iter().map(|&member| self.lane.sample(member).into()).collect();
         let bit = |position: u32| -> Mask {
             let sample = samples[(position - ring.start) as usize];
             1 << samples.iter().filter(|&&other| other < sample).count()
@@ -149,7 +149,7 @@ impl RotationView<'_> {
                 receivers.retain(|worker| *worker != holder);
             }
             if !receivers.is_empty() {
-                emit(&Group::plain(self.lane.sample(sample), receivers));
+                emit(&Group::plain(self.lane.sample(sample).into(), receivers));
             }
         }
     }

@@ -8,14 +8,16 @@ use super::{
     lanes::{Lanes, StepSegments},
     shape::Move,
 };
-use crate::{Arrival, Epoch, Holding, LastUse, SampleId, seats::Seat, segments::Segments};
+use crate::{
+    Arrival, Epoch, Holding, LastUse, NarrowId, RecordId, SampleId, seats::Seat, segments::Segments,
+};
 
 /// One worker's seats in one lane.
 pub(super) struct OwnSeats {
     pub lane_first: Seat,
     cursor: Cursor<Occupants>,
     /// Phase by phase, the samples in these seats. Each is asked for in every epoch that it is held.
-    owned: Box<[SampleId]>,
+    owned: Box<[NarrowId]>,
     owned_rotation: u64,
     /// A bit for each phase of that rotation that `owned` has.
     owned_phases: u64,
@@ -45,7 +47,7 @@ impl OwnSeats {
 
     pub fn slice(&mut self, lane: &Lane, epoch: Epoch, slice: &mut Vec<SampleId>) {
         let (rotation, now) = lane.clock(epoch);
-        slice.extend_from_slice(self.owned(lane, rotation, now));
+        slice.extend(self.owned(lane, rotation, now).iter().copied().map(SampleId::from));
     }
 
     /// Adds what these seats hold at `epoch`. A sample may come more than once.
@@ -54,7 +56,7 @@ impl OwnSeats {
         for phase in lane.shape.first_holder(now)..lane.shape.rotation_epochs() {
             // What has been trained on and is still held is side information for the next rotation.
             let due = Some(phase.checked_sub(now).unwrap_or(lane.shape.rotation_epochs() - now));
-            holdings.extend(self.owned(lane, rotation, phase).iter().map(|&sample| Holding { sample, due }));
+            holdings.extend(self.owned(lane, rotation, phase).iter().map(|&sample| Holding::of(sample, due)));
         }
     }
 
@@ -72,12 +74,16 @@ impl OwnSeats {
             (steps.to(lanes, epoch.saturating_add(epochs.into())), lane.rings(rotation.saturating_add(1)));
         uses.extend(self.cursor.after(&lane, rotation).all().iter().map(|&slot| {
             let ring = rings.around(rings.position(slot));
-            LastUse { sample: lane.sample(slot), epochs, segment: segments.of(lane.seat(ring.start as Slot)) }
+            LastUse {
+                record: SampleId::from(lane.sample(slot)).into(),
+                epochs,
+                segment: segments.of(lane.seat(ring.start as Slot)),
+            }
         }));
     }
 
     /// The samples in these seats in one phase of a rotation.
-    fn owned(&mut self, lane: &Lane, rotation: u64, phase: u32) -> &[SampleId] {
+    fn owned(&mut self, lane: &Lane, rotation: u64, phase: u32) -> &[NarrowId] {
         let seats = self.owned.len() / lane.shape.rotation_epochs() as usize;
         let owned = &mut self.owned[phase as usize * seats..][..seats];
         if self.owned_rotation != rotation {
@@ -117,19 +123,24 @@ impl OwnSeats {
             let id = |position: u32| lane.sample(rings.sample(position));
             if restarts {
                 let wanted = successors.map(id).filter(|sample| held.binary_search(sample).is_err());
-                arrivals.extend(wanted.map(|sample| Arrival::plain(segment, sample)));
+                arrivals.extend(wanted.map(|sample| Arrival::plain(segment, sample.into())));
             } else {
+                let record = |position| RecordId::from(SampleId::from(id(position)));
                 let wants: SmallVec<_> =
-                    successors.filter(|successor| !own.contains(successor)).map(id).collect();
+                    successors.filter(|successor| !own.contains(successor)).map(record).collect();
                 if !wants.is_empty() {
-                    arrivals.push(Arrival { segment, wants, uses: own.iter().copied().map(id).collect() });
+                    arrivals.push(Arrival {
+                        segment,
+                        wants,
+                        uses: own.iter().copied().map(record).collect(),
+                    });
                 }
             }
         }
     }
 
     /// What these seats hold when `rotation` ends, sorted.
-    fn held_at_end(&mut self, lane: &Lane, rotation: u64) -> Vec<SampleId> {
+    fn held_at_end(&mut self, lane: &Lane, rotation: u64) -> Vec<NarrowId> {
         let mut held: Vec<_> =
             self.cursor.after(lane, rotation).all().iter().map(|&sample| lane.sample(sample)).collect();
         held.sort_unstable();

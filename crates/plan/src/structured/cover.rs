@@ -1,7 +1,7 @@
 //! Covers one step's transfers with groups: the largest cliques first, then cycles, then plain sends.
 
 use super::{cliques, cycles, layout::Layout, transfer::Transfer};
-use crate::{Group, MAX_GROUP_SAMPLES, Mask, Receiver, SampleId, SizeProfile, WorkerIx};
+use crate::{Group, MAX_GROUP_SAMPLES, Mask, NarrowId, Receiver, SizeProfile, WorkerIx};
 
 #[derive(Clone, Copy)]
 enum Shape {
@@ -85,11 +85,11 @@ impl Cover {
 
     pub fn packet_bytes(&self, entry: Entry, sizes: &SizeProfile) -> u64 {
         let samples = || self.transfers(entry).iter().map(|transfer| transfer.sample);
-        let size = |sample: Option<SampleId>| sample.map_or(0, |sample| sizes.estimate(sample));
+        let size = |sample: Option<NarrowId>| sample.map_or(0, |sample| sizes.estimate(u64::from(sample)));
         match entry.shape {
             Shape::Clique | Shape::Plain => size(samples().max()),
             Shape::Cycle => {
-                samples().map(|sample| sizes.estimate(sample)).sum::<u64>() - size(samples().min())
+                samples().map(|sample| sizes.estimate(u64::from(sample))).sum::<u64>() - size(samples().min())
             }
         }
     }
@@ -98,7 +98,10 @@ impl Cover {
         let transfers = self.transfers(entry);
         let packets = match entry.shape {
             Shape::Plain => {
-                return Group::plain(transfers[0].sample, after.new_holders(before, transfers[0].sample));
+                return Group::plain(
+                    transfers[0].sample.into(),
+                    after.new_holders(before, transfers[0].sample),
+                );
             }
             Shape::Clique => [entry.all()].into_iter().collect(),
             // Any one sample unlocks a chain in any order. Size order pads the least.
@@ -114,7 +117,7 @@ impl Cover {
             wants: 1 << index,
         };
         Group {
-            samples: transfers.iter().map(|transfer| transfer.sample).collect(),
+            samples: transfers.iter().map(|transfer| transfer.sample.into()).collect(),
             receivers: transfers.iter().enumerate().map(receiver).collect(),
             packets,
         }

@@ -1,7 +1,7 @@
 //! Who holds each sample: its owner and a few helpers, and how that changes from epoch to epoch.
 
 use crate::{
-    Epoch, Holding, JobSpec, Membership, Permutation, RandomKey, SampleId, SizeProfile, WorkerIx,
+    Epoch, Holding, JobSpec, Membership, NarrowId, Permutation, RandomKey, SizeProfile, WorkerIx,
     independent::IndependentShuffle,
 };
 
@@ -46,7 +46,7 @@ impl Rules {
 
     /// Each sample's `rank`-th choice of helper. Every rank divides the corpus evenly among the workers.
     fn helper_choices(&self, rank: usize) -> Vec<u16> {
-        self.deal(Permutation::new(self.helper_key.with(rank as u64), self.sizes.samples()))
+        self.deal(Permutation::new(self.helper_key.with(rank as u64), self.sizes.narrow_samples()))
     }
 
     fn deal(&self, seating: Permutation) -> Vec<u16> {
@@ -54,8 +54,8 @@ impl Rules {
     }
 
     /// How many helpers the sample should have. A fraction of one is spread evenly over the ids and sizes.
-    fn helpers_of(&self, sample: SampleId) -> usize {
-        let before = |sample: SampleId| (f64::from(sample) * self.helpers.fract()) as usize;
+    fn helpers_of(&self, sample: NarrowId) -> usize {
+        let before = |sample: NarrowId| (f64::from(sample) * self.helpers.fract()) as usize;
         self.helpers as usize + before(sample + 1) - before(sample)
     }
 }
@@ -76,7 +76,7 @@ impl Layout {
     /// as little as owners do.
     pub fn opening(rules: &Rules, epoch: Epoch) -> Self {
         let epoch = epoch - epoch % ERA_EPOCHS;
-        let (samples, width) = (rules.sizes.samples(), 1 + rules.helpers.ceil() as usize);
+        let (samples, width) = (rules.sizes.narrow_samples(), 1 + rules.helpers.ceil() as usize);
         let rows = vec![VACANT; samples as usize * width];
         let mut layout = Self { epoch, rows, width, helper_bytes: vec![0; rules.workers as usize] };
         for (sample, owner) in (0..).zip(rules.owners(epoch)) {
@@ -114,7 +114,7 @@ impl Layout {
             if let Some(place) = (1..row.len()).find(|&place| row[place] == owner) {
                 row[place] = VACANT;
                 row[place..].rotate_left(1);
-                self.helper_bytes[usize::from(owner)] -= rules.sizes.estimate(sample);
+                self.helper_bytes[usize::from(owner)] -= rules.sizes.estimate(u64::from(sample));
             }
             if self.lacks_helper(rules, sample) {
                 candidates.push((sample, old_owner));
@@ -126,16 +126,16 @@ impl Layout {
         }
     }
 
-    fn lacks_helper(&self, rules: &Rules, sample: SampleId) -> bool {
+    fn lacks_helper(&self, rules: &Rules, sample: NarrowId) -> bool {
         self.holders(sample).len() <= rules.helpers_of(sample)
     }
 
     /// Makes `worker` a helper if the sample lacks one and the worker has room.
-    fn offer(&mut self, rules: &Rules, sample: SampleId, worker: WorkerIx) {
+    fn offer(&mut self, rules: &Rules, sample: NarrowId, worker: WorkerIx) {
         if !self.lacks_helper(rules, sample) || self.holds(worker, sample) {
             return;
         }
-        let bytes = self.helper_bytes[worker as usize] + rules.sizes.estimate(sample);
+        let bytes = self.helper_bytes[worker as usize] + rules.sizes.estimate(u64::from(sample));
         if bytes <= rules.spare_bytes {
             self.helper_bytes[worker as usize] = bytes;
             let place = self.holders(sample).len();
@@ -143,11 +143,11 @@ impl Layout {
         }
     }
 
-    fn row_mut(&mut self, sample: SampleId) -> &mut [u16] {
+    fn row_mut(&mut self, sample: NarrowId) -> &mut [u16] {
         &mut self.rows[sample as usize * self.width..][..self.width]
     }
 
-    fn row(&self, sample: SampleId) -> &[u16] {
+    fn row(&self, sample: NarrowId) -> &[u16] {
         &self.rows[sample as usize * self.width..][..self.width]
     }
 
@@ -160,31 +160,31 @@ impl Layout {
     }
 
     /// The owner comes first.
-    pub fn holders(&self, sample: SampleId) -> impl ExactSizeIterator<Item = WorkerIx> {
+    pub fn holders(&self, sample: NarrowId) -> impl ExactSizeIterator<Item = WorkerIx> {
         let row = self.row(sample);
         let vacant = row.iter().rev().take_while(|&&place| place == VACANT).count();
         row[..row.len() - vacant].iter().map(|&worker| worker.into())
     }
 
-    pub fn holds(&self, worker: WorkerIx, sample: SampleId) -> bool {
+    pub fn holds(&self, worker: WorkerIx, sample: NarrowId) -> bool {
         self.row(sample).iter().fold(false, |held, &holder| held | (holder == worker as u16))
     }
 
-    pub fn owner(&self, sample: SampleId) -> WorkerIx {
+    pub fn owner(&self, sample: NarrowId) -> WorkerIx {
         self.holders(sample).next().expect("the owner is the first holder")
     }
 
     pub fn holdings(&self, worker: WorkerIx) -> Vec<Holding> {
         let places = self.rows.iter().enumerate().filter(|&(_, &holder)| holder == worker as u16);
         let holding = |place: usize| Holding {
-            sample: (place / self.width) as SampleId,
+            record: ((place / self.width) as u64).into(),
             due: place.is_multiple_of(self.width).then_some(0),
         };
         places.map(|(place, _)| holding(place)).collect()
     }
 
     /// The workers that hold `sample` here and did not in `before`.
-    pub fn new_holders(&self, before: &Self, sample: SampleId) -> impl Iterator<Item = WorkerIx> {
+    pub fn new_holders(&self, before: &Self, sample: NarrowId) -> impl Iterator<Item = WorkerIx> {
         self.holders(sample).filter(move |&worker| !before.holds(worker, sample))
     }
 }

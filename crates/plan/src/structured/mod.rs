@@ -17,7 +17,7 @@ use std::{collections::VecDeque, sync::Arc};
 use self::layout::{ERA_EPOCHS, Layout, Rules};
 use self::step::Step;
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, SEGMENTS, SampleId, Scheme, WorkerIx, bits,
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, NarrowId, SEGMENTS, SampleId, Scheme, WorkerIx, bits,
 };
 
 /// Enough for the epoch in training, the one being delivered and the one being fetched early.
@@ -71,14 +71,14 @@ impl Scheme for Structured {
     fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {
         let (layout, mut slices) = (self.layout(epoch), vec![Vec::new(); self.slice_lengths().len()]);
         for sample in 0..layout.samples() {
-            slices[layout.owner(sample) as usize].push(sample);
+            slices[layout.owner(sample) as usize].push(SampleId::from(sample));
         }
         workers.iter().flat_map(|&worker| &slices[worker as usize]).copied().collect()
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
         let layout = self.layout(epoch);
-        samples.iter().map(|&sample| layout.owner(sample)).collect()
+        samples.iter().map(|&sample| layout.owner(sample as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
@@ -92,7 +92,7 @@ impl Scheme for Structured {
             for &entry in step.segment(segment) {
                 if step.cover.may_concern(entry, worker) {
                     let group = step.group(entry);
-                    let pick = |mask| bits(mask).map(|bit| group.samples[bit]).collect();
+                    let pick = |mask| bits(mask).map(|bit| group.samples[bit].into()).collect();
                     let own = group.receivers.iter().filter(|receiver| receiver.worker == worker);
                     arrivals.extend(own.map(|receiver| Arrival {
                         segment,
@@ -118,7 +118,7 @@ impl Scheme for Structured {
         for sample in (segment..layout.samples()).step_by(SEGMENTS as usize) {
             holders.clear();
             holders.extend(layout.holders(sample));
-            emit(sample, &holders);
+            emit(sample.into(), &holders);
         }
     }
 }

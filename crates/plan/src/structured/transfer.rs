@@ -1,11 +1,11 @@
 //! What the searches for cliques and cycles work on.
 
-use crate::{SampleId, WorkerIx};
+use crate::{NarrowId, WorkerIx};
 
 /// A sample on its way to one more worker.
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
-    pub sample: SampleId,
+    pub sample: NarrowId,
     pub to: WorkerIx,
 }
 

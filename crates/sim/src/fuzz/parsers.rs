@@ -176,7 +176,7 @@ pub fn store_examples() -> Vec<Pieces> {
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).expect("an empty disk opens");
     for sample in 0..12 {
         put(&mut store, sample);
-        store.remove(sample / 2);
+        store.remove(u64::from(sample / 2));
     }
     store.sync().expect("the disk works");
     let Snapshot { data, index, header } = disk.snapshot();
@@ -227,5 +227,5 @@ pub fn feed_store(pieces: &Pieces) {
 
 fn put(store: &mut BlockingStore, sample: u32) {
     let bytes = vec![sample as u8 % 2; sample as usize % 7 * 3];
-    store.put(&Label::of(sample, "key", &bytes), &bytes).expect("the disk works");
+    store.put(&Label::of(sample.into(), "key", &bytes), &bytes).expect("the disk works");
 }

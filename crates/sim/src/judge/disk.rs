@@ -213,13 +213,13 @@ impl DiskWatch {
     /// The samples that are intact.
     fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
         let store = BlockingStore::open(Box::new(disk_with(contents)), self.job, &self.name, 1);
-        store.expect("a healthy disk opens").samples().map(|(sample, _)| sample).collect()
+        store.expect("a healthy disk opens").samples().filter_map(|(record, _)| record.sample()).collect()
     }
 
     /// The samples that have a record, whatever their bytes.
     fn recorded(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
         let store = Store::open(&disk_with(contents), self.job, &self.name, 1);
-        store.expect("a healthy disk opens").samples().map(|(sample, _)| sample).collect()
+        store.expect("a healthy disk opens").samples().filter_map(|(record, _)| record.sample()).collect()
     }
 }
 

@@ -44,7 +44,7 @@ impl Slices {
                 }
                 None => {
                     let (slices, samples) = (self.deal(portion.epoch, members)?, self.spec.sizes.samples());
-                    Dealt { slices, samples, padded: Vec::new() }
+                    Dealt { slices, samples: samples as u32, padded: Vec::new() }
                 }
             };
             self.known.insert(key.clone(), dealt);

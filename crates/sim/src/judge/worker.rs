@@ -364,7 +364,7 @@ impl WorkerWatch {
         if self.fault_mix == FaultMix::MasterCrashes {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
-            let samples = self.process.coming.iter().chain(offered).copied();
+            let samples = self.process.coming.iter().copied().chain(offered.filter_map(|it| it.sample()));
             let wanted_anyway =
                 BTreeSet::from_iter(samples.filter(|it| wants(needs, it) && held.contains(it)));
             let first = self.process.wanted_though_held.entry(goal.epoch).or_insert(wanted_anyway.clone());
@@ -375,9 +375,12 @@ impl WorkerWatch {
     }
 
     fn check_side_information(&mut self, arrivals: &[Arrival], needs: &Needs) -> Verdict {
-        let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(|it| wants(needs, it)));
+        let arrivals = arrivals.iter().filter(|arrival| arrival.wants.iter().any(|&it| needs.wants(it)));
         let credited = arrivals.flat_map(|arrival| arrival.uses.iter().copied());
-        self.disk.check_durable(credited.filter(|used| !needs.lacks.contains(used)), "offered to decode with")
+        self.disk.check_durable(
+            credited.filter(|used| !needs.lacks.contains(used)).filter_map(|it| it.sample()),
+            "offered to decode with",
+        )
     }
 
     pub fn asked(&mut self, at: End, request: Request, slices: &mut Slices) -> Verdict {
@@ -656,8 +659,8 @@ fn may_lack_samples(request: &Request) -> bool {
 
 fn wants(needs: &Needs, sample: &SampleId) -> bool {
     match &needs.wanted {
-        Wanted::AllBut(skipped) => !skipped.contains(sample),
-        Wanted::Only(wanted) => wanted.contains(sample),
+        Wanted::AllBut(skipped) => !skipped.iter().any(|it| it == sample),
+        Wanted::Only(wanted) => wanted.iter().any(|it| it == sample),
     }
 }
 

@@ -44,7 +44,10 @@ impl LabelTask {
         let mut index = Reader::new(disk);
         let label = |held: Held| {
             let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
-            Some((Label { sample, size: total_len(&extents), hash, key }, ReadTask { extents }))
+            Some((
+                Label { sample: sample.sample()?, size: total_len(&extents), hash, key },
+                ReadTask { extents },
+            ))
         };
         self.copies.into_iter().filter_map(label).collect()
     }

@@ -20,7 +20,7 @@ pub fn put(store: &mut BlockingStore, id: SampleId, size: usize) {
 }
 
 pub fn ids(store: &BlockingStore) -> Vec<SampleId> {
-    store.samples().map(|(id, _)| id).collect()
+    store.samples().map(|(id, _)| id.sample().unwrap()).collect()
 }
 
 pub fn open(disk: &MemoryDisk) -> BlockingStore {

@@ -37,8 +37,8 @@ pub enum Growth {
 pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
     let Contents { store, plan, sizes, .. } = contents;
     // The number held falls and rises within an epoch, while the index keeps its length.
-    let mean_bytes = (sizes.bytes() as f64 / f64::from(sizes.samples())).max(1.0);
-    let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples().into());
+    let mean_bytes = (sizes.bytes() as f64 / sizes.samples() as f64).max(1.0);
+    let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples());
     let bytes_a_sample = BYTES_A_SAMPLE + store.mean_key_bytes().saturating_sub(KEY_BYTES) - growth as u64;
     store.index_bytes().saturating_sub(BYTES_AN_INDEX + samples * bytes_a_sample)
 }

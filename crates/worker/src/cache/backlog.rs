@@ -101,10 +101,16 @@ impl Backlog {
         {
             bytes += block.memory_bytes();
             let labels = &block.header.labels;
-            let wants =
-                labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample)));
-            let read =
-                |it: &Label| contents.store.begin_read(it).filter(|_| !contents.plan.is_forgone(it.sample));
+            let wants = labels
+                .iter()
+                .rev()
+                .fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample.into())));
+            let read = |it: &Label| {
+                contents
+                    .store
+                    .begin_read(it.sample.into(), it.size)
+                    .filter(|_| !contents.plan.is_forgone(it.sample))
+            };
             let side_information = labels.iter().map(read).collect();
             blocks.push(BlockToDecode { block, wants, side_information });
         }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use reshuffle_node::{Time, machine::ms};
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 use reshuffle_store::{
     READ_ERRORS_MAY_LAST, Round, Verdict,
     tasks::{CheckTask, Checked, Source},
@@ -40,17 +40,17 @@ pub struct Checks {
     trusted_from: Round,
     /// When the rounds began, from that one on. The oldest of very many are left out.
     begun_at: VecDeque<(Time, Round)>,
-    urgent: BTreeSet<SampleId>,
-    urgent_running: BTreeSet<SampleId>,
+    urgent: BTreeSet<RecordId>,
+    urgent_running: BTreeSet<RecordId>,
     /// Drafts that have been completed, and have yet to be hashed for the first time.
-    arrived: BTreeSet<SampleId>,
+    arrived: BTreeSet<RecordId>,
     /// Unverified side information in stream order, and then the coming slice.
-    before_ready: VecDeque<SampleId>,
+    before_ready: VecDeque<RecordId>,
     /// All else that is unverified.
-    afterwards: VecDeque<SampleId>,
+    afterwards: VecDeque<RecordId>,
     background: Background,
     /// For each held sample whose last check met a read error, when the first in that row did.
-    unreadable_since: BTreeMap<SampleId, Time>,
+    unreadable_since: BTreeMap<RecordId, Time>,
     paused_until: Time,
     /// How much may be read back before more arrives, and until when that holds.
     credit_bytes: u64,
@@ -110,7 +110,7 @@ impl Checks {
 
     /// Lists the samples of the coming slice whose hashes no longer count.
     pub fn schedule_slice(&mut self, contents: &Contents) {
-        let is_unverified = |&sample: &SampleId| contents.store.verified_in(sample).is_none();
+        let is_unverified = |&sample: &RecordId| contents.store.verified_in(sample).is_none();
         let mut slice = contents.plan.slice();
         slice.retain(|sample| is_due(*sample, self.trusted_from, contents));
         contents.store.sort_by_offset(&mut slice);
@@ -124,7 +124,7 @@ impl Checks {
         (self.credit_bytes, self.follows_stream_until) = (0, now + STREAM_IS_IDLE_AFTER);
         let Contents { store, plan, .. } = contents;
         let is_unverified =
-            |sample: &SampleId| store.is_written(*sample) && store.verified_in(*sample).is_none();
+            |sample: &RecordId| store.is_written(*sample) && store.verified_in(*sample).is_none();
         let mut rest = plan.held();
         rest.retain(is_unverified);
         store.sort_by_offset(&mut rest);
@@ -140,17 +140,17 @@ impl Checks {
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
-    pub fn check_urgently(&mut self, sample: SampleId) {
+    pub fn check_urgently(&mut self, sample: RecordId) {
         self.urgent.insert(sample);
     }
 
     /// As [`Self::check_urgently`], for a sample that has just come in parts. If that fails, the disk is not to blame.
-    pub fn check_arrival(&mut self, sample: SampleId) {
+    pub fn check_arrival(&mut self, sample: RecordId) {
         self.arrived.insert(sample);
         self.check_urgently(sample);
     }
 
-    pub fn is_in_doubt(&self, sample: SampleId) -> bool {
+    pub fn is_in_doubt(&self, sample: RecordId) -> bool {
         self.urgent.contains(&sample) || self.urgent_running.contains(&sample)
     }
 
@@ -230,7 +230,7 @@ impl Checks {
             match (verdict, priority) {
                 (Verdict::Intact(()), _) => {}
                 (Verdict::Damaged, _) if self.arrived.contains(&sample) => {
-                    tracing::info!(sample, "a sample that came in parts fails its hash; dropped it");
+                    tracing::info!(%sample, "a sample that came in parts fails its hash; dropped it");
                     contents.lose(&[sample])
                 }
                 (Verdict::Damaged, _) => contents.lose_damaged(sample),
@@ -252,15 +252,15 @@ impl Checks {
 }
 
 /// Whether the sample is on the disk, and has not been hashed in this round or since.
-fn is_due(sample: SampleId, round: Round, contents: &Contents) -> bool {
+fn is_due(sample: RecordId, round: Round, contents: &Contents) -> bool {
     contents.store.is_written(sample) && contents.store.verified_in(sample) < Some(round)
 }
 
 fn take_batch(
-    mut samples: impl Iterator<Item = SampleId>,
+    mut samples: impl Iterator<Item = RecordId>,
     most_bytes: u64,
     contents: &Contents,
-) -> Vec<SampleId> {
+) -> Vec<RecordId> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < most_bytes
         && batch.len() < BATCH_SAMPLES

@@ -1,7 +1,7 @@
 //! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
 //! of what is held goes through here, so the two always agree.
 
-use reshuffle_plan::{Budget, DiskPlan, Label, SampleId, Share, SizeProfile};
+use reshuffle_plan::{Budget, DiskPlan, RecordId, RecordLabel, Share, SizeProfile};
 use reshuffle_store::{Round, Store};
 
 use crate::tasks::{DecodedBlock, Piece};
@@ -22,7 +22,7 @@ pub struct Contents {
 impl Contents {
     /// Keeps all that the store holds, until there is a plan.
     pub fn new(store: Store, sizes: SizeProfile) -> Self {
-        let all = store.samples().map(|(sample, _)| sample).collect();
+        let all = store.samples().map(|(record, _)| record).collect();
         let plan =
             DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), store.samples(), [], 0);
         Self {
@@ -42,68 +42,68 @@ impl Contents {
     }
 
     /// Gives up samples or drafts that may still be wanted. The store may have dropped them already.
-    pub fn lose(&mut self, samples: &[SampleId]) {
+    pub fn lose(&mut self, samples: &[RecordId]) {
         if samples.is_empty() {
             return;
         }
         self.store.remove_all(samples);
-        for &sample in samples {
-            self.plan.removed(sample);
+        for &record in samples {
+            self.plan.removed(record);
         }
         self.note_shortage();
     }
 
-    pub fn lose_damaged(&mut self, sample: SampleId) {
-        tracing::warn!(sample, "a sample on this disk is damaged; dropped it");
+    pub fn lose_damaged(&mut self, record: RecordId) {
+        tracing::warn!(%record, "a sample on this disk is damaged; dropped it");
         self.damaged_samples += 1;
-        self.lose(&[sample]);
+        self.lose(&[record]);
     }
 
     /// Frees those of the samples that are still of no use.
-    pub fn free(&mut self, mut spent: Vec<SampleId>) {
+    pub fn free(&mut self, mut spent: Vec<RecordId>) {
         self.plan.remove_if_spent(&mut spent);
         self.store.remove_all(&spent);
         self.changes += u64::from(!spent.is_empty());
     }
 
-    pub fn is_draft(&self, sample: SampleId) -> bool {
-        self.store.first_gap(sample).is_some()
+    pub fn is_draft(&self, record: RecordId) -> bool {
+        self.store.first_gap(record).is_some()
     }
 
-    pub fn wants(&self, sample: SampleId) -> bool {
-        self.plan.wants(sample) || self.is_draft(sample)
+    pub fn wants(&self, record: RecordId) -> bool {
+        self.plan.wants(record) || self.is_draft(record)
     }
 
     /// How much more the disk would hold after [`Self::place`].
     pub fn room_wanted_for(&self, block: &DecodedBlock) -> u64 {
         let labels = block.pieces.iter().map(Piece::label);
-        labels.filter(|label| self.plan.wants(label.sample)).map(|label| label.size).sum()
+        labels.filter(|label| self.plan.wants(label.record)).map(|label| label.size).sum()
     }
 
     /// Puts what is still wanted of a block into the store's next write, evicting lesser samples if need be.
     /// Returns the samples whose last stripe this was.
-    pub fn place(&mut self, mut block: DecodedBlock, round: Round) -> Vec<SampleId> {
+    pub fn place(&mut self, mut block: DecodedBlock, round: Round) -> Vec<RecordId> {
         self.spoilt_blocks += u64::from(block.is_spoilt());
-        block.pieces.retain(|piece| self.wants(piece.label().sample) && !self.is_leftover(piece));
+        block.pieces.retain(|piece| self.wants(piece.label().record) && !self.is_leftover(piece));
         if !block.is_stripe {
             // All of it is in memory now, so if room is short its own side information can make way.
             for piece in &block.pieces {
-                self.plan.stop_awaiting(piece.label().sample);
+                self.plan.stop_awaiting(piece.label().record);
             }
         }
         let mut completed = Vec::new();
         for piece in block.pieces {
-            let sample = piece.label().sample;
-            if self.store.size_of(sample).is_some() {
+            let record = piece.label().record;
+            if self.store.size_of(record).is_some() {
                 continue;
             }
             if !self.place_piece(piece, round) {
-                tracing::debug!(sample, "could not decode a sample, or had no room for it");
-                self.lose(&[sample]);
-                self.plan.stop_awaiting(sample);
-            } else if block.is_stripe && !self.is_draft(sample) {
-                self.plan.stop_awaiting(sample);
-                completed.push(sample);
+                tracing::debug!(%record, "could not decode a sample, or had no room for it");
+                self.lose(&[record]);
+                self.plan.stop_awaiting(record);
+            } else if block.is_stripe && !self.is_draft(record) {
+                self.plan.stop_awaiting(record);
+                completed.push(record);
             }
         }
         self.changes += 1;
@@ -112,25 +112,25 @@ impl Contents {
 
     /// Whether the piece is from a coded stream that was abandoned. Its sample will still come plain.
     fn is_leftover(&self, piece: &Piece) -> bool {
-        matches!(piece, Piece::Undecodable(label) if self.plan.segment_of(label.sample).is_none())
+        matches!(piece, Piece::Undecodable(label) if self.plan.segment_of(label.record).is_none())
     }
 
     fn place_piece(&mut self, piece: Piece, round: Round) -> bool {
         match piece {
             Piece::Whole(verified) => {
-                let sample = verified.label().sample;
-                if self.is_draft(sample) {
-                    self.lose(&[sample]);
+                let record = verified.label().record;
+                if self.is_draft(record) {
+                    self.lose(&[record]);
                 }
                 self.take_room_for(verified.label())
-                    && self.store.put(verified, self.plan.join_cohort(sample), round).is_ok()
+                    && self.store.put(verified, self.plan.join_cohort(record), round).is_ok()
             }
             Piece::Stripe { label, offset, bytes } => {
-                if !self.is_draft(label.sample) {
+                if !self.is_draft(label.record) {
                     if !self.take_room_for(&label) || self.store.begin_draft(&label).is_err() {
                         return false;
                     }
-                    self.plan.join_cohort(label.sample);
+                    self.plan.join_cohort(label.record);
                 }
                 self.store.put_part(&label, offset, bytes).is_ok()
             }
@@ -139,14 +139,14 @@ impl Contents {
     }
 
     /// Counts the sample as held, unless it is not worth what would have to go.
-    fn take_room_for(&mut self, label: &Label) -> bool {
+    fn take_room_for(&mut self, label: &RecordLabel) -> bool {
         if !self.plan.has_room(label.size) {
             let spent = self.plan.take_newly_spent();
             self.free(spent);
         }
-        let Some(victims) = self.plan.make_room(label.sample, label.size) else { return false };
+        let Some(victims) = self.plan.make_room(label.record, label.size) else { return false };
         self.lose(&victims);
-        self.plan.stored(label.sample, label.size);
+        self.plan.stored(label.record, label.size);
         true
     }
 }

@@ -31,7 +31,9 @@ pub(super) mod tests;
 use std::time::Duration;
 
 use reshuffle_node::{Memory, Time, machine::ms};
-use reshuffle_plan::{Budget, Discard, DiskPlan, Needs, Pace, SEGMENTS, SampleId, Share, SizeProfile};
+use reshuffle_plan::{
+    Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+};
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
@@ -230,7 +232,7 @@ impl SampleCache {
     }
 
     /// See [`DiskPlan::hand_over`].
-    pub fn hand_over(&mut self, sample: SampleId) {
+    pub fn hand_over(&mut self, sample: RecordId) {
         self.contents.plan.hand_over(sample);
     }
 
@@ -280,11 +282,11 @@ impl SampleCache {
 
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
     pub fn check_urgently(&mut self, sample: SampleId) {
-        self.checks.check_urgently(sample);
+        self.checks.check_urgently(sample.into());
     }
 
     pub fn is_in_doubt(&self, sample: SampleId) -> bool {
-        self.checks.is_in_doubt(sample)
+        self.checks.is_in_doubt(sample.into())
     }
 
     /// Whether samples are being moved, so that their places should not be handed out yet.
@@ -302,7 +304,7 @@ impl SampleCache {
         let mut names = Vec::new();
         for (sample, verdict) in self.contents.store.finish_list(listed) {
             match verdict {
-                Verdict::Intact(name) => names.push((sample, name)),
+                Verdict::Intact(name) => names.extend(sample.sample().map(|sample| (sample, name))),
                 Verdict::Damaged => self.contents.lose_damaged(sample),
                 Verdict::Unreadable(_) => self.checks.check_urgently(sample),
                 Verdict::Outdated => {}

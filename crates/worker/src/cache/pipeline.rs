@@ -57,7 +57,7 @@ impl SampleCache {
                         self.checks.check_urgently(suspect);
                     }
                     for label in block.pieces.iter().map(Piece::label) {
-                        contents.plan.learn_size(label.sample, label.size);
+                        contents.plan.learn_size(label.record, label.size);
                     }
                 }
                 self.backlog.finish_decode(decoded);
@@ -127,7 +127,7 @@ impl SampleCache {
         {
             let contents = &mut self.contents;
             let segment =
-                block.pieces.iter().find_map(|piece| contents.plan.segment_of(piece.label().sample));
+                block.pieces.iter().find_map(|piece| contents.plan.segment_of(piece.label().record));
             if segment.is_some_and(|it| contents.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room()
             {
                 self.syncs.sync_soon();

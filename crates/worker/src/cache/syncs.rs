@@ -5,7 +5,7 @@
 use std::{mem, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
-use reshuffle_plan::SampleId;
+use reshuffle_plan::RecordId;
 use reshuffle_store::{
     DiskError,
     tasks::{SyncTask, Synced},
@@ -29,7 +29,7 @@ pub struct Syncs {
 #[derive(Default)]
 struct Covered {
     blocks: u64,
-    spent: Vec<SampleId>,
+    spent: Vec<RecordId>,
 }
 
 impl Syncs {

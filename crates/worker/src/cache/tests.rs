@@ -29,7 +29,7 @@ pub fn disk_with(samples: impl IntoIterator<Item = SampleId>, size: usize) -> Me
 
 /// Each sample with the epoch that it is due in.
 pub fn layout(due: impl IntoIterator<Item = (SampleId, u32)>) -> Share {
-    let holdings = due.into_iter().map(|(sample, due)| Holding { sample, due: Some(due) }).collect();
+    let holdings = due.into_iter().map(|(sample, due)| Holding::of(sample, Some(due))).collect();
     Share { holdings, ..Share::NONE }
 }
 
@@ -147,7 +147,7 @@ impl Rig {
     }
 
     fn held(&self) -> Vec<SampleId> {
-        self.cache.plan().held()
+        self.cache.plan().held().into_iter().filter_map(|record| record.sample()).collect()
     }
 
     /// What a restart would find intact.
@@ -158,6 +158,7 @@ impl Rig {
             .unwrap()
             .samples()
             .map(|(sample, _)| sample)
+            .filter_map(|record| record.sample())
             .collect()
     }
 
@@ -176,8 +177,10 @@ fn is_check(task: &Task) -> bool {
 
 /// Samples `count..2 * count` are the slice, and each is decoded with the one that is `count` less.
 fn step_with_side_information(count: SampleId) -> Share {
-    let arrival =
-        |id: u32| Arrival { uses: [id - count].into_iter().collect(), ..Arrival::plain(id - count, id) };
+    let arrival = |id: SampleId| Arrival {
+        uses: [(id - count).into()].into_iter().collect(),
+        ..Arrival::plain((id - count) as u32, id)
+    };
     Share {
         arrivals: (count..2 * count).map(arrival).collect(),
         ..layout((count..2 * count).map(|id| (id, 0)))
@@ -253,9 +256,12 @@ fn after_a_restart_side_information_is_lacking_until_it_is_verified() {
     rig.flip_a_byte_of(1);
     rig.follow(step_with_side_information(3), u64::MAX, &[]);
     rig.run_only(|task| !is_check(task));
-    assert_eq!((rig.cache.needs().lacks, rig.cache.verified_until()), (vec![0, 1, 2], 0));
+    assert_eq!(
+        (rig.cache.needs().lacks, rig.cache.verified_until()),
+        (vec![0.into(), 1.into(), 2.into()], 0)
+    );
     rig.settle();
-    assert_eq!((rig.cache.needs().lacks, rig.cache.verified_until()), (vec![1], SEGMENTS));
+    assert_eq!((rig.cache.needs().lacks, rig.cache.verified_until()), (vec![1.into()], SEGMENTS));
 }
 
 #[test]
@@ -426,7 +432,7 @@ fn side_information_that_has_come_in_part_is_still_lacking() {
     let mut rig = Rig::wanting(step_with_side_information(1), 2, 5 * MIB);
     rig.cache.pin(0);
     rig.deliver(0, 0);
-    assert_eq!((rig.held(), rig.cache.needs().lacks), (vec![0], vec![0]));
+    assert_eq!((rig.held(), rig.cache.needs().lacks), (vec![0], vec![0.into()]));
     rig.deliver(0, 1);
     rig.wait(9);
     assert!(rig.cache.needs().lacks.is_empty());
@@ -441,7 +447,7 @@ struct Neighbours {
 impl Neighbours {
     const SIZE: usize = 100_000;
     const SLICE: SampleId = 40;
-    const BUDGET_BYTES: u64 = 3 * Self::SLICE as u64 * Self::SIZE as u64;
+    const BUDGET_BYTES: u64 = 3 * Self::SLICE * Self::SIZE as u64;
 
     fn new(count: usize, capacity_bytes: u64) -> Self {
         let worker = |_| Rig::new(MemoryDisk::new(), 8 * Self::SLICE, Self::SIZE);
@@ -458,7 +464,8 @@ impl Neighbours {
                 let rig = &mut self.workers[worker];
                 rig.disk.set_capacity(Some(self.capacity_bytes.saturating_sub(by_others)));
                 if round == 0 {
-                    let share = layout((0..3 * Self::SLICE).map(|sample| (sample, sample / Self::SLICE)));
+                    let share =
+                        layout((0..3 * Self::SLICE).map(|sample| (sample, (sample / Self::SLICE) as u32)));
                     rig.follow(Share { stream: Stream::Fill, ..share }, Self::BUDGET_BYTES, &[]);
                 }
                 rig.now += ms(1000);
@@ -532,7 +539,7 @@ fn a_sample_whose_record_a_shrink_finds_damaged_is_counted_and_fetched_again() {
 fn a_backlog_on_a_disk_with_no_room_to_spare_does_not_take_a_sync_for_each_block() {
     const SAMPLES: SampleId = 50;
     let mut rig = Rig::new(disk_with(0..SAMPLES, 100), 2 * SAMPLES, 100);
-    rig.follow(step_with_side_information(SAMPLES), u64::from(SAMPLES) * 100, &[]);
+    rig.follow(step_with_side_information(SAMPLES), SAMPLES * 100, &[]);
     rig.settle();
     (0..SAMPLES).for_each(|id| rig.accept(&[id, SAMPLES + id], 0));
     assert_eq!(rig.run_only(|_| true), 1);
@@ -577,12 +584,12 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
         store.sync().unwrap();
         disk.set_capacity(Some(0));
         let end = (1000..).find(|&id| !put(&mut store, sample(id, 500))).unwrap() - index_holes;
-        store.remove_all(&Vec::from_iter(end..end + index_holes));
+        store.remove_all(&Vec::from_iter((end..end + index_holes).map(Into::into)));
         store.sync().unwrap();
         let mut rig = Rig::new(disk, end, 500);
         rig.follow(slice_of(end), 2 << 20, &[]);
         rig.wait(5);
-        assert!(rig.disk.file_len(File::Data) <= u64::from(end) * 500, "with {index_holes} holes");
+        assert!(rig.disk.file_len(File::Data) <= end * 500, "with {index_holes} holes");
         assert_eq!(rig.durable().len(), end as usize, "with {index_holes} holes");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reshuffle_node::{Outbox, Time, window_estimator::WindowEstimator};
-use reshuffle_plan::{DiskPlan, SampleId};
+use reshuffle_plan::{DiskPlan, RecordId, SampleId};
 use reshuffle_wire::{
     control::EarlyStart,
     relay::{FetchList, MAX_FETCH_SAMPLES},
@@ -114,7 +114,7 @@ impl Fetcher {
     /// Neither the stream nor a peer will bring more of the drafts that are not awaited.
     pub fn complete_drafts(&mut self, cache: &SampleCache) {
         let is_left = |sample: &SampleId| !self.fetching.contains(sample) && !cache.plan().awaits(*sample);
-        for sample in cache.store().drafts().filter(is_left) {
+        for sample in cache.store().drafts().filter_map(RecordId::sample).filter(is_left) {
             self.to_complete.entry(sample).or_default();
         }
     }
@@ -211,7 +211,7 @@ impl Fetcher {
     fn next_batch(&mut self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
         self.to_fetch.front()?;
         let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
-        let mean_bytes = cache.sizes().bytes() / u64::from(cache.sizes().samples());
+        let mean_bytes = cache.sizes().bytes() / cache.sizes().samples();
         let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
         let least_early_bytes = (slice_bytes / FETCHES_A_SLICE).clamp(1, LEAST_FETCH_BYTES);
         let batch_bytes = match reading.early_start {

@@ -3,7 +3,7 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use reshuffle_plan::{Label, Mask, SampleId, bits};
+use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
 use reshuffle_store::{Disk, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header},
@@ -60,7 +60,7 @@ pub struct DecodedBlock {
     /// Whether other blocks carry the rest of these samples.
     pub is_stripe: bool,
     /// Side information that could not be read, or that gave bytes with the wrong hash.
-    pub suspects: Vec<SampleId>,
+    pub suspects: Vec<RecordId>,
     pub memory_bytes: u64,
 }
 
@@ -75,13 +75,13 @@ pub enum Piece {
     Whole(Verified),
     /// It cannot be hashed until all stripes of its sample have come.
     Stripe {
-        label: Label,
+        label: RecordLabel,
         offset: u64,
         bytes: Bytes,
     },
     /// The side information for it is not there.
-    Undecodable(Label),
-    WrongHash(Label),
+    Undecodable(RecordLabel),
+    WrongHash(RecordLabel),
 }
 
 impl Piece {
@@ -89,13 +89,13 @@ impl Piece {
     fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
         let label = header.labels[index].clone();
         if header.stripes() > 1 {
-            return Self::Stripe { label, offset: header.span(index).start, bytes };
+            return Self::Stripe { label: label.into(), offset: header.span(index).start, bytes };
         }
         Verified::check(label, bytes)
-            .map_or_else(|| Self::WrongHash(header.labels[index].clone()), Self::Whole)
+            .map_or_else(|| Self::WrongHash(header.labels[index].clone().into()), Self::Whole)
     }
 
-    pub fn label(&self) -> &Label {
+    pub fn label(&self) -> &RecordLabel {
         match self {
             Self::Whole(sample) => sample.label(),
             Self::Stripe { label, .. } | Self::Undecodable(label) | Self::WrongHash(label) => label,
@@ -144,7 +144,7 @@ impl BlockToDecode {
         let (mut block, mut used) =
             (Block::new(header, &mut bytes[payload_start..]), SmallVec::<[_; 2]>::new());
         let reading = block.decode(holds, wants, scratch, |label, offset, into| {
-            used.push(label.sample);
+            used.push(label.sample.into());
             let mut held =
                 samples.iter().zip(&side_information).filter(|(sample, _)| **sample == label.sample);
             let read = held.find_map(|(_, read)| read.as_ref()).ok_or(io::ErrorKind::NotFound)?;
@@ -157,7 +157,7 @@ impl BlockToDecode {
         let payload = buffers.share(bytes).slice(payload_start..);
         let piece = |(index, range): (usize, Option<Range<usize>>)| match range {
             Some(range) => Piece::of(&header, index, payload.slice(range)),
-            None => Piece::Undecodable(header.labels[index].clone()),
+            None => Piece::Undecodable(header.labels[index].clone().into()),
         };
         let pieces: SmallVec<_> = ranges.into_iter().map(piece).collect();
         let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));

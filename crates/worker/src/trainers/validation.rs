@@ -181,7 +181,7 @@ impl ValidationSessions {
             members: part.members.clone(),
             worker: self.name.clone(),
             count: part.samples.len() as u32,
-            corpus_samples: state.spec.sizes.validation_ids().len() as u32,
+            corpus_samples: state.spec.sizes.validation_ids().count() as u64,
             rest: None,
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),

@@ -11,16 +11,15 @@ const KEY: [u8; 60] = [b'k'; 60];
 
 /// Sizes from 100 bytes to 20 kB, most of them small.
 fn size_of(sample: SampleId) -> u64 {
-    (100.0 * 200f64.powf((f64::from(sample) / f64::from(WORKERS * SLICE_SAMPLES)).powi(2))) as u64
+    (100.0 * 200f64.powf((sample as f64 / f64::from(WORKERS * SLICE_SAMPLES)).powi(2))) as u64
 }
 
 /// Trainers discard as the next slice needs their room. Returns the most that the files were over, and the repacks.
 fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
-    let size_of = |sample: SampleId| {
-        size_of((u64::from(sample) * u64::from(SLICE_SAMPLES) / u64::from(slice_samples)) as u32)
-    };
+    let size_of = |sample: SampleId| size_of(sample * u64::from(SLICE_SAMPLES) / u64::from(slice_samples));
     let bytes_of = |slice: &[SampleId]| slice.iter().map(|&sample| size_of(sample)).sum::<u64>();
-    let mut rig = Rig::with_sizes(MemoryDisk::new(), SizeProfile::of(WORKERS * slice_samples, size_of));
+    let mut rig =
+        Rig::with_sizes(MemoryDisk::new(), SizeProfile::of((WORKERS * slice_samples).into(), size_of));
     let (mut unread, mut over_bytes, mut repacks) = (Vec::new(), 0, 0);
     let deliver = |rig: &mut Rig, sample| {
         if rig.cache.plan().wants(sample) {
@@ -30,7 +29,7 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
         }
     };
     for epoch in 0..epochs {
-        let mut slice = Vec::from_iter(0..WORKERS * slice_samples);
+        let mut slice = Vec::from_iter(0..u64::from(WORKERS * slice_samples));
         RandomKey::new(epoch, "slice").shuffle(&mut slice);
         slice.truncate(slice_samples as usize);
         let budget_bytes = bytes_of(&slice).max(bytes_of(&unread));
@@ -81,7 +80,7 @@ fn one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allo
 
 #[test]
 fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
-    let sizes = SizeProfile::of(WORKERS * SLICE_SAMPLES, size_of);
+    let sizes = SizeProfile::of((WORKERS * SLICE_SAMPLES).into(), size_of);
     let spec = JobSpec {
         seed: 0,
         scheme: SchemeKind::Ring,
@@ -102,12 +101,13 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
         let arrivals = share.arrivals.iter().flat_map(|it| it.wants.iter().map(|&want| (it.segment, want)));
         let mut coming: Vec<_> = arrivals.collect();
         coming.sort_by_key(|&(segment, _)| segment);
-        coming.extend(share.holdings.iter().map(|holding| (SEGMENTS, holding.sample)));
+        coming.extend(share.holdings.iter().map(|holding| (SEGMENTS, holding.record)));
         let mut slice: Vec<_> = share.slice().collect();
         rig.follow(share, budget_bytes, &unread);
 
         let mut segment_limit = 0;
-        for (segment, sample) in coming {
+        for (segment, record) in coming {
+            let sample = record.greatest_sample();
             // Trainers read no faster than the stream needs their room, which is the worst case.
             while segment >= segment_limit && !unread.is_empty() {
                 for read in unread.split_off(unread.len().saturating_sub(20)) {

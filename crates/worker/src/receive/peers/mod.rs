@@ -440,7 +440,7 @@ fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
 
 /// How long an owner with all its places taken may need to pass its whole slice on, at half of its cap.
 fn time_for_a_slice(sizes: &SizeProfile, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
-    let all_bytes = sizes.bytes().saturating_add(LABEL_BYTES * u64::from(sizes.samples()));
+    let all_bytes = sizes.bytes().saturating_add(LABEL_BYTES * sizes.samples());
     let bytes_per_second =
         pacer.bytes_in(Duration::from_secs(1), 2 * MAX_CALLERS as u64 * LEAST_BYTES_PER_SECOND) / 2;
     Duration::from_secs(all_bytes / plan.owners.max(1) as u64 / bytes_per_second.max(1))

@@ -18,7 +18,7 @@ use crate::{
     tasks::{Done, Source, Task},
 };
 
-const OWNERS: u32 = 4;
+const OWNERS: u64 = 4;
 const EXCHANGE: ExchangeId = ExchangeId(1);
 const STEP: Duration = ms(5);
 

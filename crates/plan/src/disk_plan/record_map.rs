@@ -1,0 +1,110 @@
+//! A map whose samples are nearly all known when it is made. A worker may track hundreds of thousands, and
+//! in order they take half the memory of a hash table, and most passes over them miss no cache.
+
+use std::{
+    collections::BTreeMap,
+    ops::{Index, IndexMut},
+};
+
+use crate::RecordId;
+
+pub struct RecordMap<T> {
+    sorted: Vec<(RecordId, T)>,
+    /// For each value of `sample >> shift`, where such samples start in `sorted`; then where the last end.
+    starts: Vec<u32>,
+    shift: u32,
+    latecomers: BTreeMap<RecordId, T>,
+}
+
+impl<T> RecordMap<T> {
+    /// Quickest if `samples` are a few ascending runs. They may repeat.
+    pub fn new(mut samples: Vec<RecordId>, value: impl Fn(RecordId) -> T) -> Self {
+        samples.sort();
+        samples.dedup();
+        let last = samples.last().map_or(0, |last| last.greatest_sample());
+        let shift = (last as usize / samples.len().max(1)).max(1).ilog2();
+        let mut starts = vec![0; (last >> shift) as usize + 2];
+        samples.iter().for_each(|record| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
+        (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
+        let sorted = samples.into_iter().map(|record| (record, value(record))).collect();
+        Self { sorted, starts, shift, latecomers: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sorted.len() + self.latecomers.len()
+    }
+
+    pub fn get(&self, record: RecordId) -> Option<&T> {
+        self.position(record).map(|at| &self.sorted[at].1).or_else(|| self.latecomers.get(&record))
+    }
+
+    pub fn get_mut(&mut self, record: RecordId) -> Option<&mut T> {
+        self.position(record).map(|at| &mut self.sorted[at].1).or_else(|| self.latecomers.get_mut(&record))
+    }
+
+    pub fn get_or_insert(&mut self, record: RecordId, value: impl FnOnce() -> T) -> &mut T {
+        match self.position(record) {
+            Some(at) => &mut self.sorted[at].1,
+            None => self.latecomers.entry(record).or_insert_with(value),
+        }
+    }
+
+    /// Those that it was made with in ascending order, and then the others.
+    pub fn iter(&self) -> impl Iterator<Item = (RecordId, &T)> {
+        let latecomers = self.latecomers.iter().map(|(&record, value)| (record, value));
+        self.sorted.iter().map(|(record, value)| (*record, value)).chain(latecomers)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    fn position(&self, record: RecordId) -> Option<usize> {
+        let &[start, end] =
+            self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
+        let bucket = &self.sorted[start as usize..end as usize];
+        Some(start as usize + bucket.binary_search_by_key(&record, |&(record, _)| record).ok()?)
+    }
+}
+
+impl<T> Index<RecordId> for RecordMap<T> {
+    type Output = T;
+
+    fn index(&self, record: RecordId) -> &T {
+        self.get(record).expect("the sample is tracked")
+    }
+}
+
+impl<T> IndexMut<RecordId> for RecordMap<T> {
+    fn index_mut(&mut self, record: RecordId) -> &mut T {
+        self.get_mut(record).expect("the sample is tracked")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_tree() {
+        let probes = || {
+            (0..300).chain([1 << 31, (1 << 34) - 1, 1 << 34]).map(RecordId::from).chain(RecordId::of([3, 7]))
+        };
+        let squares = (0..16).map(|root| root * root).collect();
+        for first in [vec![], vec![0], vec![1 << 34], vec![7, 3, 7, 1 << 31], (5..200).collect(), squares] {
+            let first = Vec::from_iter(first.into_iter().map(RecordId::from));
+            let mut tree: BTreeMap<_, _> =
+                first.iter().map(|&sample| (sample, !sample.greatest_sample())).collect();
+            let mut map = RecordMap::new(first, |sample| !sample.greatest_sample());
+            for sample in probes().step_by(7) {
+                assert_eq!(map.get_or_insert(sample, || 1), tree.entry(sample).or_insert(1));
+            }
+            for sample in probes() {
+                assert_eq!(map.get(sample), tree.get(&sample));
+                assert_eq!(map.get_mut(sample), tree.get_mut(&sample));
+            }
+            assert_eq!(map.len(), tree.len());
+            assert_eq!(BTreeMap::from_iter(map.iter().map(|(sample, &value)| (sample, value))), tree);
+        }
+    }
+}
