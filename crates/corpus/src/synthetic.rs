@@ -32,6 +32,8 @@ impl Synthetic {
     pub fn check(&self) -> Result<(), String> {
         if self.samples == 0 {
             Err("a synthetic corpus needs at least one sample".into())
+        } else if self.samples > u32::MAX.into() {
+            Err(format!("a synthetic corpus has at most {} samples", u32::MAX))
         } else if !(0.0..=4.0).contains(&self.sigma) {
             Err("sigma must be from 0 to 4".into())
         } else if self.mean_bytes.saturating_mul(self.samples) >= 1 << 59 {

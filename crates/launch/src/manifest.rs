@@ -158,8 +158,7 @@ impl Launch {
             if let (None, Some(recipe), true) = (&found, &earlier.recipe, needs_recovery) {
                 let selection =
                     &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
-                let lost =
-                    LostManifest { selection, samples: recipe.samples.into(), is_the_jobs: &is_the_jobs };
+                let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
                 found = match lost.recover(corpus) {
                     Err(error) if error.is_transient() => return Err(error.into()),
                     outcome => outcome.unwrap_or_default(),

@@ -20,7 +20,7 @@ pub struct ValidationCost {
 
 impl ValidationCost {
     pub fn of(sizes: &SizeProfile, workers: u32, bits_per_second: u64) -> Option<Self> {
-        let (samples, bytes) = (sizes.validation_ids().len(), sizes.validation_bytes());
+        let (samples, bytes) = (sizes.validation_ids().count(), sizes.validation_bytes());
         let link_s = bytes as f64 * 8.0 / bits_per_second as f64;
         (samples > 0).then_some(Self {
             samples,
