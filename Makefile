@@ -19,7 +19,7 @@ endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
 
 # On a new machine the download and the build take minutes each, so they run side by side.
 test:
@@ -105,6 +105,11 @@ fuzz-%:
 bench-worker:
 	cargo build --release -p reshuffle -p reshuffle-bench-worker
 	$(TARGET)/release/reshuffle-bench-worker $(ARGS)
+
+# Each role against its bare loop. Some of them: make roofline ARGS='--rows multicast_sender --sizes 1MB --json'
+roofline:
+	cargo build --release -p reshuffle -p reshuffle-roofline
+	@$(TARGET)/release/reshuffle-roofline $(ARGS)
 
 # The test of a network, on a bridge with a namespace for each worker: make fabric ARGS='--workers 240'
 fabric:

@@ -1,0 +1,113 @@
+//! What all rows share: the hosts, the program under test, its credentials and the corpus.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use reshuffle_shell::security::{Credentials, Security};
+use reshuffle_wire::access::Role;
+use tempfile::TempDir;
+
+use crate::{Args, corpus::Corpus, host::Host, node::Node};
+
+/// A tmpfs that only this process and its children see.
+const MEMORY: &str = "/run";
+const CREDENTIALS: &str = "/run/credentials";
+const MASTER_PORT: u16 = 7400;
+
+pub struct Bench {
+    /// For the role that is measured, and for its bare loop.
+    pub near: Host,
+    /// For all that only feeds, drains or checks it.
+    pub far: Host,
+    pub duration: Duration,
+    pub corpus: Corpus,
+    program: PathBuf,
+    disk: PathBuf,
+}
+
+/// Where a row keeps its files.
+#[derive(Clone, Copy)]
+pub enum Medium {
+    Memory,
+    #[allow(dead_code)]
+    Disk,
+}
+
+impl Bench {
+    pub fn new(args: &Args) -> Result<Self> {
+        let (near, far) = Host::pair(args.cores.map(usize::from))?;
+        let bench = Self {
+            near,
+            far,
+            duration: args.duration,
+            corpus: Corpus::create(&Path::new(MEMORY).join("shards"), args.corpus)?,
+            program: args.program.clone().unwrap_or(env::current_exe()?.with_file_name("reshuffle")),
+            disk: args.dir.clone().unwrap_or_else(env::temp_dir),
+        };
+        bench.run(&format!("credentials {CREDENTIALS}"))?;
+        Ok(bench)
+    }
+
+    /// A new folder, which is deleted when it is dropped.
+    pub fn folder(&self, medium: Medium) -> Result<TempDir> {
+        let parent = match medium {
+            Medium::Memory => Path::new(MEMORY),
+            Medium::Disk => &self.disk,
+        };
+        Ok(TempDir::with_prefix_in("roofline-", parent)?)
+    }
+
+    pub fn security(&self, role: Role) -> Result<Security> {
+        Credentials::load(CREDENTIALS.as_ref(), &[role]).map(Security::Mutual).map_err(|line| anyhow!(line))
+    }
+
+    /// Makes and indexes a corpus of at least so many samples in `folder`, which is in memory. Returns the flags that
+    /// name it to a master or a sender.
+    pub fn index(&self, folder: &Path, sample_bytes: usize, samples: usize) -> Result<String> {
+        let (corpus, manifest) = (folder.join("corpus"), folder.join("manifest"));
+        let format = self.corpus.link_into(&corpus, sample_bytes, samples)?;
+        let flags = format!("{} {format} --manifest {}", corpus.display(), manifest.display());
+        self.run(&format!("index {flags}"))?;
+        Ok(format!("--corpus {flags}"))
+    }
+
+    pub fn master_address(&self) -> String {
+        format!("{}:{MASTER_PORT}", self.near.address)
+    }
+
+    /// It runs on the near host. Flags are separated by spaces.
+    pub fn start_master(&self, folder: &Path, flags: &str) -> Result<Node> {
+        let address = self.master_address();
+        let mut command =
+            self.command(&format!("master --credentials {CREDENTIALS} --listen {address} {flags}"));
+        Node::start(&self.near, "master", command.arg("--dir").arg(folder.join("m0")))
+    }
+
+    /// Starts a sender, a relay or a worker.
+    pub fn start(&self, host: &Host, role: &'static str, flags: &str) -> Result<Node> {
+        let address = self.master_address();
+        let words = format!("{role} --credentials {CREDENTIALS} --master {address} {flags}");
+        Node::start(host, role, &mut self.command(&words))
+    }
+
+    fn run(&self, words: &str) -> Result<()> {
+        let output =
+            self.command(words).output().with_context(|| format!("cannot run {}", self.program.display()))?;
+        ensure!(output.status.success(), "`{words}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    fn command(&self, words: &str) -> Command {
+        const LOG_LEVEL: &str = "RESHUFFLE_LOG_LEVEL";
+        let mut command = Command::new(&self.program);
+        command
+            .args(words.split_whitespace())
+            .env(LOG_LEVEL, env::var_os(LOG_LEVEL).unwrap_or("error".into()));
+        command
+    }
+}

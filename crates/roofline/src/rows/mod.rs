@@ -1,0 +1,25 @@
+//! The rows of the table.
+
+mod multicast_sender;
+
+use anyhow::Result;
+
+use crate::bench::Bench;
+
+pub struct Row {
+    pub name: &'static str,
+    /// Takes the size of a sample.
+    pub measure: fn(&Bench, usize) -> Result<Figure>,
+}
+
+pub struct Figure {
+    pub real_bytes_per_s: f64,
+    pub bare_bytes_per_s: f64,
+    /// What else the run has shown, for the end of its line.
+    pub remarks: String,
+}
+
+pub const ROWS: &[Row] = &[
+    Row { name: "multicast_sender", measure: multicast_sender::with_jumbo_frames },
+    Row { name: "multicast_sender_lossy", measure: multicast_sender::with_small_frames_and_loss },
+];

@@ -1,0 +1,37 @@
+//! The bare loop: on each core, rings are read, hashed, XORed into datagrams, sealed and sent with GSO. Nobody listens.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use anyhow::Result;
+use quinn_udp::{Transmit, UdpSocketState};
+use reshuffle_wire::multicast::IP_UDP_HEADER_BYTES;
+
+use crate::{
+    bare::{self, BareSender},
+    bench::Bench,
+};
+
+const MAX_BURST_BYTES: usize = 65_507;
+const DISCARD_PORT: u16 = 9;
+
+pub fn rate(bench: &Bench, sample_bytes: usize, mtu: usize) -> Result<f64> {
+    let datagram_bytes = mtu - IP_UDP_HEADER_BYTES;
+    bare::rate(&bench.near, bench.near.cores.len(), bench.duration, |thread| {
+        let socket = UdpSocket::bind((bench.near.address, 0))?;
+        let offload = UdpSocketState::new((&socket).into())?;
+        socket.set_nonblocking(false)?;
+        socket.set_multicast_loop_v4(false)?;
+        socket2::SockRef::from(&socket).set_send_buffer_size(1 << 20)?;
+        let destination = SocketAddr::from((Ipv4Addr::new(239, 193, 1, thread as u8), DISCARD_PORT));
+        let reader = bench.corpus.reader(thread)?;
+        let mut sender =
+            BareSender::new(reader, sample_bytes, datagram_bytes, MAX_BURST_BYTES / datagram_bytes);
+        Ok(move || {
+            sender.send_group(3, |contents| {
+                let segment_size = Some(datagram_bytes);
+                let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+                Ok(offload.try_send((&socket).into(), &transmit)?)
+            })
+        })
+    })
+}

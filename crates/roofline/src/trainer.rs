@@ -1,0 +1,38 @@
+//! A trainer that compares every sample of every epoch with the corpus, and takes no other time.
+
+use std::{
+    ops::ControlFlow,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use anyhow::{Result, ensure};
+use reshuffle_client::{ClientError, Progress, Worker};
+
+use crate::corpus::CorpusReader;
+
+/// Trains until `stop` is set, and returns how many samples it found right.
+pub fn train(worker_dir: &Path, corpus: &CorpusReader, stop: &AtomicBool) -> Result<u64> {
+    let is_stopped = || stop.load(Ordering::Relaxed);
+    let wait =
+        &mut |_: &Progress| if is_stopped() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let (worker, mut checked) = (Worker::at(worker_dir.join("worker.sock")), 0);
+    let (mut read, mut expected) = (Vec::new(), Vec::new());
+    let outcome = (0u64..).take_while(|_| !is_stopped()).try_for_each(|epoch| {
+        let slice = worker.epoch(epoch, None, None, wait)?;
+        for position in 0..slice.len() {
+            let bytes = slice.size(position, wait)?;
+            read.resize(bytes, 0);
+            expected.resize(bytes, 0);
+            slice.read_into(position, &mut read, wait)?;
+            corpus.read(slice.key(position, wait)?, bytes as u64, 0, &mut expected)?;
+            ensure!(read == expected, "epoch {epoch}: the sample at position {position} is not the corpus's");
+            checked += 1;
+        }
+        Ok(())
+    });
+    match outcome {
+        Err(error) if !(is_stopped() && error.is::<ClientError>()) => Err(error),
+        _ => Ok(checked),
+    }
+}
