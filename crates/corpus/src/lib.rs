@@ -28,6 +28,7 @@ mod key;
 mod location;
 mod manifest;
 mod object_url;
+mod open_files;
 mod parallel;
 mod progress;
 mod reader;

@@ -1,21 +1,24 @@
 //! A manifest joined to its storage.
 
-use std::{fs, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{fs, num::NonZero, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc, thread};
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
 
 use crate::{
     Change, CorpusError, Location, Manifest, Synthetic,
     error::shown,
     manifest::{Entry, Files, Origin, StagedFile},
+    open_files::{OpenFiles, prefetch},
     progress::ProgressMeter,
-    source::{self, File, Part, Patience, Source, Stamp, Storage},
+    source::{self, File, Patience, Source, Stamp, Storage},
     staging::{StagingFolder, restore},
 };
 
-/// For a disk of this machine.
-const LOCAL_CONCURRENCY: usize = 4;
+/// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
+fn local_concurrency() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get).clamp(4, 32)
+}
 
 /// Does not list the corpus: a file that has changed, or a folder that is away, is found out when it is read.
 /// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`](crate::stage) makes
@@ -33,6 +36,7 @@ pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<A
             source,
             files: files.clone(),
             staging: StagingFolder::new(staging),
+            open_files: OpenFiles::new(),
             manifest,
         })),
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
@@ -47,18 +51,25 @@ struct FileCorpus {
     manifest: Manifest,
     files: Files,
     staging: StagingFolder,
+    open_files: OpenFiles,
+}
+
+struct FileSample<'a> {
+    corpus: &'a FileCorpus,
+    sample: SampleId,
+    file: File,
+    range: Range<u64>,
 }
 
 impl FileCorpus {
-    /// Where a sample lies. The path comes from the manifest, which has checked it.
-    fn find(&self, sample: SampleId) -> Result<Part, CorpusError> {
-        let Entry { size, key: mut path, place, .. } = self.manifest.entry(sample)?;
+    /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
+    fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
+        let Entry { size, hash, key, place, .. } = self.manifest.entry(sample)?;
         let place = place.ok_or_else(|| self.manifest.damaged_at(sample))?;
-        path.truncate(place.path_bytes);
-        Ok((
-            File { path, stamp: Stamp::of_any_version(place.stamp.bytes) },
-            place.offset..place.offset + size,
-        ))
+        let file =
+            File { path: key[..place.path_bytes].into(), stamp: Stamp::of_any_version(place.stamp.bytes) };
+        let range = place.offset..place.offset + size;
+        Ok((Label { sample, size, hash, key }, FileSample { corpus: self, sample, file, range }))
     }
 
     /// Makes the copy again if it is gone, cut short or unreadable.
@@ -87,12 +98,50 @@ impl FileCorpus {
     }
 }
 
+impl FileSample<'_> {
+    /// The file, or its staged copy, if that is on a disk and nothing is wrong with it.
+    fn on_disk(&self) -> Option<Arc<fs::File>> {
+        let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
+        open_files.get_or_open(&self.file.path, || match files.staged_file(&self.file.path) {
+            Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
+            None => source.open(&self.file),
+        })
+    }
+
+    /// It mends a staged copy, and says what is wrong with any other file.
+    fn read_by_name(&self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        let Self { corpus, sample, file, range } = self;
+        check_range(*sample, range.end - range.start, offset, into.len())?;
+        match corpus.files.staged_file(&file.path) {
+            Some(staged) => corpus.read_staged(staged, range.start + offset, into),
+            None => corpus.source.read_at(file, range.start + offset, into).map(drop),
+        }
+    }
+}
+
+impl SampleReader for FileSample<'_> {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        check_range(self.sample, self.range.end - self.range.start, offset, into.len())?;
+        if self.on_disk().is_some_and(|file| file.read_exact_at(into, self.range.start + offset).is_ok()) {
+            return Ok(());
+        }
+        self.corpus.open_files.forget(&self.file.path);
+        Ok(self.read_by_name(offset, into)?)
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        if let Some(file) = self.on_disk() {
+            prefetch(&file, self.range.start + bytes.start..self.range.start + bytes.end);
+        }
+    }
+}
+
 impl RemoteCorpus for FileCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let source =
             self.source.remote().expect("only a corpus with a remote source is handed out as remote");
         source.read_ahead(
-            samples.iter().map(|&sample| self.find(sample)).collect(),
+            samples.iter().map(|&sample| self.find(sample).map(|(_, it)| (it.file, it.range))).collect(),
             Box::new(|reads| done(reads.into_iter().map(|read| Ok(read?)).collect())),
         );
     }
@@ -109,13 +158,12 @@ impl Corpus for FileCorpus {
 
     /// Only the label's id is trusted.
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        let (file, range) = self.find(label.sample)?;
-        check_range(label.sample, range.end - range.start, offset, into.len())?;
-        match self.files.staged_file(&file.path) {
-            Some(staged) => self.read_staged(staged, range.start + offset, into)?,
-            None => _ = self.source.read_at(&file, range.start + offset, into)?,
-        }
-        Ok(())
+        Ok(self.find(label.sample)?.1.read_by_name(offset, into)?)
+    }
+
+    fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+        let (label, reader) = self.find(sample)?;
+        Ok((label, Box::new(reader)))
     }
 
     /// Names the file, since that is what has to be put back, and not the sample inside a shard. A damaged
@@ -123,6 +171,7 @@ impl Corpus for FileCorpus {
     fn changed(&self, label: &Label) -> ReadError {
         let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
         let path = place.and_then(|place| label.key.get(..place.path_bytes)).unwrap_or(&label.key);
+        self.open_files.forget(path);
         let Some(staged) = self.files.staged_file(path) else {
             return self.source.changed(path, Change::Modified).into();
         };
@@ -133,7 +182,11 @@ impl Corpus for FileCorpus {
     }
 
     fn useful_concurrency(&self) -> usize {
-        if self.is_all_staged() { LOCAL_CONCURRENCY } else { self.source.useful_concurrency() }
+        if self.is_on_disk() { local_concurrency() } else { self.source.useful_concurrency() }
+    }
+
+    fn is_on_disk(&self) -> bool {
+        self.source.remote().is_none() || self.is_all_staged()
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
@@ -168,7 +221,7 @@ impl Corpus for SyntheticCorpus {
     }
 
     fn useful_concurrency(&self) -> usize {
-        LOCAL_CONCURRENCY
+        local_concurrency()
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::Result;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use reshuffle_wire::xor::xor_of;
 
 use crate::{corpus::CorpusReader, host::Host};
 
@@ -116,12 +117,7 @@ impl BareSender {
             let part = (self.record_bytes - self.filled % self.record_bytes).min(bytes - done);
             let (into, first) =
                 (&mut self.burst[self.filled..][..part], &self.pieces[packet][done..][..part]);
-            if is_coded {
-                let pairs = first.iter().zip(&self.pieces[packet + 1][done..]);
-                into.iter_mut().zip(pairs).for_each(|(into, (a, b))| *into = a ^ b);
-            } else {
-                into.copy_from_slice(first);
-            }
+            xor_of(into, first, if is_coded { &self.pieces[packet + 1][done..] } else { &[] });
             (self.filled, done) = (self.filled + part, done + part);
             if self.filled.is_multiple_of(self.record_bytes) {
                 self.cipher.seal(&mut self.burst[self.filled - self.record_bytes..self.filled]);

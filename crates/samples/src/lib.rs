@@ -1,5 +1,7 @@
 //! The interface between a sender and its corpus. It keeps the sender free of file formats and object stores.
 
+use std::ops::Range;
+
 use reshuffle_plan::{Label, SampleId};
 
 /// What a sender needs of a corpus.
@@ -12,15 +14,46 @@ pub trait Corpus: Send + Sync {
     /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError>;
 
+    /// A sample's label and a reader of its bytes, for which a corpus may need only one look-up.
+    fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+        let label = self.label(sample)?;
+        Ok((label.clone(), Box::new(ByLabel { corpus: self, label })))
+    }
+
     /// Reports that a sample failed its hash. Returns the error, which names the file or object.
     fn changed(&self, label: &Label) -> ReadError;
 
     /// How many threads are worth keeping in [`read_at`](Self::read_at).
     fn useful_concurrency(&self) -> usize;
 
+    /// Whether a sample costs no more to read in several pieces than in one.
+    fn is_on_disk(&self) -> bool {
+        self.remote().is_none()
+    }
+
     /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
         None
+    }
+}
+
+/// Reads one sample.
+pub trait SampleReader {
+    /// As [`Corpus::read_at`].
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError>;
+
+    /// Starts to bring these bytes from the disk, and does not wait for them.
+    fn prefetch(&self, _bytes: Range<u64>) {}
+}
+
+struct ByLabel<'a, C: ?Sized> {
+    corpus: &'a C,
+    label: Label,
+}
+
+impl<C: Corpus + ?Sized> SampleReader for ByLabel<'_, C> {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        self.corpus.read_at(&self.label, offset, into)
     }
 }
 

@@ -1,171 +1,32 @@
-//! Turns broadcasts into framed blocks: reads, checks against the manifest, XORs. This is nearly all of a
-//! sender's work, so it comes in self-contained batches that any thread can take.
+//! Turns batches into framed blocks: reads, checks against the manifest, XORs. This is most of a sender's work.
 
-use std::{
-    collections::VecDeque,
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, AtomicU64, Ordering},
 };
 
 use reshuffle_multicast::framing::{header_digest, shard_limit};
-use reshuffle_plan::{Mask, SampleId, SizeProfile};
-use reshuffle_samples::{Corpus, ReadError, Reads};
+use reshuffle_plan::Label;
+use reshuffle_samples::{Corpus, ReadError, Reads, SampleReader};
 use reshuffle_wire::{
-    block::{self, Header, MAX_PAYLOAD_BYTES},
+    block::{Header, MAX_PAYLOAD_BYTES},
     frame::{BlockId, Incarnation, Sharding},
+    framed_block::{FramedBlock, PieceBuffer},
     multicast::Announcement,
     pool::Pool,
-    relay::Receivers,
     repair::SentBlock,
 };
 use smallvec::SmallVec;
 
-use super::transport::{Burst, ChunkId, FetchId};
+use super::batch::{AHEAD_BYTES, Batch, BatchKind, EncodedBlock, Item, PartialItem};
 
-/// The most that is read ahead for one batch at a time.
-const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
-/// What a read under way counts for at least, however small its sample.
-const LEAST_READ_BYTES: u64 = 32 << 10;
-/// Holds the buffers of all the blocks that are being made, ready or crossing. They all come back whenever the
-/// stream pauses, and any that were freed would have their pages faulted in anew.
-const BUFFER_POOL_BYTES: usize = 64 << 20;
-
-/// What a batch is encoded for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum BatchKind {
-    Stream(ChunkId),
-    Fetch {
-        id: FetchId,
-        is_urgent: bool,
-    },
-    /// A repair needs the frames of this block, which were not kept.
-    Reencode {
-        number: u32,
-        stripe: u32,
-    },
-    /// To see whether a sample that could not be read now can. Nothing is sent.
-    Recheck,
-}
-
-/// One group's packets. It becomes one block, or one for each stripe if its samples are large.
-#[derive(Clone)]
-pub(super) struct Item {
-    pub samples: SmallVec<[SampleId; 4]>,
-    pub packets: SmallVec<[Mask; 4]>,
-    pub to: Receivers,
-    /// Only the stripes that overlap these bytes of the first sample. Its receiver alone can check them.
-    pub span: Option<Range<u64>>,
-}
-
-/// Items that go to and fro between the event loop and the encoders, a few megabytes a turn, until all are done.
-pub struct Batch {
-    pub(super) kind: BatchKind,
-    /// What each frame must fit, if it travels as a datagram.
-    pub(super) mtu: Option<u16>,
-    /// Those that are not yet done.
-    pub(super) items: VecDeque<Item>,
-    /// What the last turn has made, and the error that ended it.
-    pub(super) encoded: Vec<EncodedBlock>,
-    pub(super) error: Option<ReadError>,
-    /// Whether that error came after its item's first stripe.
-    pub(super) has_failed_midway: bool,
-    /// As last worked out by [`Self::weigh`].
-    pub(super) weight_bytes: u64,
-    /// The first item, if only some of its stripes are done.
-    partial: Option<PartialItem>,
-    /// The samples of the first few items, one after another, if they have been read ahead.
-    ahead: VecDeque<Result<Vec<u8>, ReadError>>,
-}
-
-pub(super) struct EncodedBlock {
-    pub block: SentBlock,
-    /// With `stripe` and `mtu`, all that it takes to make the block again.
-    pub item: Item,
-    pub stripe: u32,
-    pub mtu: Option<u16>,
-    pub payload_bytes: u32,
-    announcement: Option<Announcement>,
-}
-
-impl EncodedBlock {
-    pub fn burst(&self) -> Burst {
-        Burst {
-            to: self.item.to.clone(),
-            frames: self.block.message().clone(),
-            payload_bytes: self.payload_bytes,
-            announcement: self.announcement,
-        }
-    }
-}
-
-struct PartialItem {
-    /// Of the next stripe.
-    header: Header,
-    /// One for each sample, if there are several stripes. Such a sample can be checked only at its end.
-    hashers: Vec<blake3::Hasher>,
-}
-
-impl PartialItem {
-    /// Stands at the first stripe that is wanted.
-    fn begin(corpus: &dyn Corpus, item: &Item, kind: BatchKind) -> Result<Self, ReadError> {
-        let mut header = header_of(corpus, item)?;
-        if let BatchKind::Reencode { stripe, .. } = kind {
-            header.stripe = stripe;
-        }
-        let start = item.span.as_ref().map_or(0, |span| span.start);
-        while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
-            header.stripe += 1;
-        }
-        let hashers = if header.stripes() > 1 { item.samples.len() } else { 0 };
-        Ok(Self { header, hashers: vec![blake3::Hasher::new(); hashers] })
-    }
-}
-
-impl Batch {
-    pub(super) fn new(kind: BatchKind, items: VecDeque<Item>) -> Self {
-        Self {
-            kind,
-            mtu: None,
-            items,
-            encoded: Vec::new(),
-            error: None,
-            has_failed_midway: false,
-            partial: None,
-            ahead: VecDeque::new(),
-            weight_bytes: 0,
-        }
-    }
-
-    pub(super) fn is_done(&self) -> bool {
-        self.items.is_empty()
-    }
-
-    /// Leaves out the item that has failed.
-    pub(super) fn skip_item(&mut self) {
-        self.partial = None;
-        self.items.pop_front();
-    }
-
-    /// Estimates the memory that the batch will hold in its next turn with an encoder.
-    pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
-        let mut samples = self.items.iter().flat_map(|item| &item.samples);
-        self.weight_bytes = 0;
-        while self.weight_bytes < AHEAD_BYTES
-            && let Some(&sample) = samples.next()
-        {
-            self.weight_bytes += sizes.bounds(sample).1.max(LEAST_READ_BYTES);
-        }
-        self.weight_bytes = self.weight_bytes.clamp(LEAST_READ_BYTES, AHEAD_BYTES);
-    }
-
-    /// Whether to [`Encoder::advance`] it next, and not read ahead again.
-    pub fn has_read_ahead(&self) -> bool {
-        !self.ahead.is_empty()
-    }
-}
+/// A batch goes back to the event loop once it has made so much, so that a huge sample never sits in memory whole.
+const TURN_BYTES: usize = MAX_PAYLOAD_BYTES as usize / 2;
+/// About half of a core's own cache.
+const PIECE_BUFFER_BYTES: usize = 768 << 10;
+/// Holds the buffers of all the blocks that are being made, ready or crossing at 100 Gbit/s. They all come back whenever
+/// the stream pauses, and any that were freed would have their pages faulted in anew.
+const BUFFER_POOL_BYTES: usize = 384 << 20;
 
 /// Encodes batches. Each thread has a clone, and the clones number their blocks from one counter.
 #[derive(Clone)]
@@ -175,15 +36,22 @@ pub struct Encoder {
     blocks_made: Arc<AtomicU32>,
     reads_made: Arc<AtomicU64>,
     buffers: Pool,
-    block: Vec<u8>,
-    scratch: Vec<u8>,
+    pieces: PieceBuffer,
+}
+
+/// A block whose samples have been looked up, and not yet read.
+struct OpenBlock<'a> {
+    layout: FramedBlock,
+    readers: SmallVec<[Box<dyn SampleReader + 'a>; 4]>,
 }
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        let (blocks_made, reads_made, block, scratch) = Default::default();
-        let buffers = Pool::keeping(BUFFER_POOL_BYTES);
-        Self { corpus, sender, blocks_made, reads_made, buffers, block, scratch }
+        let (blocks_made, reads_made) = Default::default();
+        // Each read from an object store is a request.
+        let pieces =
+            PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { usize::MAX });
+        Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), pieces }
     }
 
     /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
@@ -224,91 +92,165 @@ impl Encoder {
         None
     }
 
-    /// Encodes a few megabytes at most, so that a huge sample never sits in memory whole. After an
-    /// error the batch can be tried again from where it stopped.
+    /// Encodes a few megabytes at most. After an error the batch can be tried again from where it stopped.
     pub fn advance(&mut self, batch: &mut Batch) {
-        let (mut bytes, is_ahead) = (0, batch.has_read_ahead());
-        while !batch.items.is_empty()
-            && if is_ahead { batch.has_read_ahead() } else { bytes < MAX_PAYLOAD_BYTES / 2 }
-        {
-            match self.next_block(batch) {
-                Ok(encoded) => {
-                    bytes += encoded.block.message().len() as u64;
-                    batch.encoded.push(encoded);
-                }
-                Err(error) => {
-                    batch.has_failed_midway = batch.partial.as_ref().is_some_and(|it| it.header.stripe > 0);
-                    // Begin the item again, since the stripes hashed so far may be the ones that changed.
-                    if !error.is_transient() {
-                        batch.partial = None;
-                    }
-                    batch.ahead.clear();
-                    batch.error = Some(error);
-                    return;
-                }
+        let corpus = self.corpus.clone();
+        if let Err(error) = open_next_blocks(&*corpus, batch).and_then(|blocks| self.encode(&blocks, batch)) {
+            batch.has_failed_midway = batch.partial.as_ref().is_some_and(|it| it.next_stripe > 0);
+            // Begin the item again, since the stripes hashed so far may be the ones that changed.
+            if !error.is_transient() {
+                batch.partial = None;
             }
+            batch.ahead.clear();
+            batch.error = Some(error);
         }
     }
 
-    /// Encodes the next stripe of the first item, and removes the item after its last.
-    fn next_block(&mut self, batch: &mut Batch) -> Result<EncodedBlock, ReadError> {
-        let (corpus, item) = (&*self.corpus, &batch.items[0]);
-        let partial = match &mut batch.partial {
-            Some(partial) => partial,
-            empty => empty.insert(PartialItem::begin(corpus, item, batch.kind)?),
-        };
-
-        let PartialItem { header, hashers } = partial;
-        let ahead = batch.ahead.drain(..item.samples.len().min(batch.ahead.len()));
-        let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
-        let block = block::encode(header, &mut self.block, &mut self.scratch, |sample, offset, into| {
-            let label = &header.labels[sample];
-            match ahead.get(sample) {
-                Some(bytes) => into.copy_from_slice(bytes),
-                None => corpus.read_at(label, offset, into)?,
+    /// Adds the blocks to the batch, up to the first that fails. They share one buffer.
+    fn encode(&mut self, blocks: &[OpenBlock], batch: &mut Batch) -> Result<(), ReadError> {
+        // The disk then has all of the turn's reads in its queue at once.
+        for OpenBlock { layout, readers } in blocks {
+            for (sample, reader) in readers.iter().enumerate() {
+                reader.prefetch(layout.header.span(sample));
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
-            let intact = match hashers.get_mut(sample) {
-                None => label.matches(into),
-                Some(hasher) => {
-                    // A stripe that is read again after an error must not be hashed again.
-                    if hasher.count() == offset {
-                        hasher.update(into);
-                    }
-                    hasher.count() < label.size || hasher.finalize() == label.hash
-                }
-            };
-            if intact { Ok(()) } else { Err(corpus.changed(label)) }
-        })?;
-
-        let (number, is_reencoded) = match batch.kind {
-            BatchKind::Reencode { number, .. } => (number, true),
-            _ => (self.blocks_made.fetch_add(1, Ordering::Relaxed), false),
-        };
-        let id = BlockId { sender: self.sender, number };
-        let announcement = batch.mtu.map(|mtu| Announcement {
-            number,
-            block_bytes: block.len() as u32,
-            shard_limit: shard_limit(mtu, item.to.listed()),
-            header_digest: header_digest(&block[..block.len() - header.payload_bytes()]),
-        });
-        let sharding = announcement.map_or(Some(Sharding::of(block.len())), |it| it.sharding());
-        let encoded = EncodedBlock {
-            block: SentBlock::sharded(id, block, sharding.expect("a block fits any MTU"), &self.buffers),
-            item: item.clone(),
-            stripe: header.stripe,
-            mtu: batch.mtu,
-            payload_bytes: header.payload_bytes() as u32,
-            announcement,
-        };
-        header.stripe += 1;
-        let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).start >= span.end);
-        if header.stripe == header.stripes() || is_past_span || is_reencoded {
-            batch.partial = None;
-            batch.items.pop_front();
         }
-        Ok(encoded)
+        let mut buffer = self.buffers.take(blocks.iter().map(|it| it.layout.message_bytes()).sum());
+        let (mut rest, mut made) = (&mut buffer[..], Vec::with_capacity(blocks.len()));
+        let outcome = blocks.iter().try_for_each(|block| {
+            let message =
+                rest.split_off_mut(..block.layout.message_bytes()).expect("the buffer has room for all");
+            let number = match batch.kind {
+                BatchKind::Reencode { number, .. } => number,
+                _ => self.blocks_made.fetch_add(1, Ordering::Relaxed),
+            };
+            let id = BlockId { sender: self.sender, number };
+            self.fill(message, id, block, batch)?;
+            made.push((id, pass_stripe(batch, &block.layout.header)));
+            Ok(())
+        });
+        let mut messages = self.buffers.share(buffer);
+        for (OpenBlock { layout, .. }, (id, item)) in blocks.iter().zip(made) {
+            let FramedBlock { header, sharding, .. } = layout;
+            batch.encoded.push(EncodedBlock {
+                block: SentBlock::framed(id, *sharding, messages.split_to(layout.message_bytes())),
+                item,
+                stripe: header.stripe,
+                mtu: batch.mtu,
+                payload_bytes: (sharding.block_bytes - layout.written_header().len()) as u32,
+                announcement: batch.mtu.map(|_| Announcement {
+                    number: id.number,
+                    block_bytes: sharding.block_bytes as u32,
+                    shard_limit: sharding.shard_limit,
+                    header_digest: header_digest(layout.written_header()),
+                }),
+            });
+        }
+        outcome
     }
+
+    /// Reads, checks and frames the next block of the batch's first item.
+    fn fill(
+        &mut self,
+        message: &mut [u8],
+        id: BlockId,
+        block: &OpenBlock,
+        batch: &mut Batch,
+    ) -> Result<(), ReadError> {
+        let header = &block.layout.header;
+        let ahead = batch.ahead.drain(..header.labels.len().min(batch.ahead.len()));
+        let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
+        // The batch gets the hashers back only with a whole stripe, so what is read again is hashed again.
+        let mut hashers = batch.partial.as_ref().map(|it| it.hashers.clone()).unwrap_or_default();
+        block.layout.encode(id, message, &mut self.pieces, |sample, offset, into| {
+            match ahead.get(sample) {
+                Some(bytes) => into.copy_from_slice(&bytes[offset as usize..][..into.len()]),
+                None => block.readers[sample].read_at(offset, into)?,
+            }
+            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            let label = &header.labels[sample];
+            let may_be_intact = if into.len() as u64 == label.size {
+                label.matches(into)
+            } else {
+                hashers.resize_with(header.labels.len(), blake3::Hasher::new);
+                hash_piece(&mut hashers[sample], label, offset, into)
+            };
+            if may_be_intact { Ok(()) } else { Err(self.corpus.changed(label)) }
+        })?;
+        batch.partial = Some(PartialItem { next_stripe: header.stripe + 1, hashers });
+        Ok(())
+    }
+}
+
+/// The blocks of a batch's next turn: whole items, and at most one stripe of a longer one. An item that cannot be looked up
+/// fails only once it is the first.
+fn open_next_blocks<'a>(corpus: &'a dyn Corpus, batch: &Batch) -> Result<Vec<OpenBlock<'a>>, ReadError> {
+    let (mut blocks, mut bytes, mut samples) = (Vec::new(), 0, 0);
+    let mut stripe = match batch.kind {
+        BatchKind::Reencode { stripe, .. } => stripe,
+        _ => batch.partial.as_ref().map_or(0, |it| it.next_stripe),
+    };
+    for item in &batch.items {
+        let block = match open_block(corpus, item, std::mem::take(&mut stripe), batch.mtu) {
+            Err(_) if !blocks.is_empty() => break,
+            outcome => outcome?,
+        };
+        bytes += block.layout.message_bytes();
+        samples += block.readers.len();
+        let is_full = if batch.has_read_ahead() { samples >= batch.ahead.len() } else { bytes >= TURN_BYTES };
+        let is_last = is_full || block.layout.header.stripes() > 1;
+        blocks.push(block);
+        if is_last {
+            break;
+        }
+    }
+    Ok(blocks)
+}
+
+/// Opens the item's first block from this stripe on that is wanted.
+fn open_block<'a>(
+    corpus: &'a dyn Corpus,
+    item: &Item,
+    stripe: u32,
+    mtu: Option<u16>,
+) -> Result<OpenBlock<'a>, ReadError> {
+    let (labels, readers) =
+        item.samples.iter().map(|&sample| corpus.open(sample)).collect::<Result<_, _>>()?;
+    let mut header = Header::new(labels, item.packets.clone(), stripe);
+    let start = item.span.as_ref().map_or(0, |span| span.start);
+    while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
+        header.stripe += 1;
+    }
+    let sharding = |bytes| match mtu {
+        Some(mtu) => {
+            Sharding::for_datagrams(bytes, shard_limit(mtu, item.to.listed())).expect("a block fits any MTU")
+        }
+        None => Sharding::of(bytes),
+    };
+    Ok(OpenBlock { layout: FramedBlock::new(header, sharding), readers })
+}
+
+/// Returns the batch's first item, and removes it if this was the last of its stripes that is wanted.
+fn pass_stripe(batch: &mut Batch, header: &Header) -> Item {
+    let item = &batch.items[0];
+    let is_past_span = item.span.as_ref().is_some_and(|span| header.span(0).end >= span.end);
+    if header.stripe + 1 < header.stripes()
+        && !is_past_span
+        && !matches!(batch.kind, BatchKind::Reencode { .. })
+    {
+        return item.clone();
+    }
+    batch.partial = None;
+    batch.items.pop_front().expect("it was just looked at")
+}
+
+/// Returns false if that was the sample's last piece, and its hash is not the label's. A sample that was not read from its
+/// start is left to its receiver to check.
+fn hash_piece(hasher: &mut blake3::Hasher, label: &Label, offset: u64, piece: &[u8]) -> bool {
+    if hasher.count() == offset {
+        hasher.update(piece);
+    }
+    hasher.count() < label.size || hasher.finalize() == label.hash
 }
 
 fn header_of(corpus: &dyn Corpus, item: &Item) -> Result<Header, ReadError> {

@@ -9,7 +9,7 @@ use reshuffle_wire::relay::{Address, FetchList, Receivers};
 use smallvec::smallvec;
 
 use super::{
-    encode::{Batch, BatchKind, Item},
+    batch::{Batch, BatchKind, Item},
     fair_queue::FairQueue,
     pool::TaskPool,
     queue::SendQueue,

@@ -11,6 +11,7 @@
 //! how bursts reach the workers is behind the trait in `transport`.
 
 mod assignment;
+mod batch;
 mod encode;
 mod fair_queue;
 mod fetches;
@@ -44,8 +45,14 @@ use reshuffle_wire::{
     status::CorpusPaths,
 };
 
+pub use self::{
+    batch::Batch,
+    encode::Encoder,
+    planner::PlanTask,
+    pool::{Task, TaskPool},
+};
 use self::{
-    encode::BatchKind,
+    batch::BatchKind,
     fetches::{Fetch, FetchServer},
     fingerprints::FingerprintServer,
     multicast::MulticastTransport,
@@ -56,11 +63,6 @@ use self::{
     transport::{Event, Transport},
     unicast::UnicastTransport,
     watchdog::ReadWatchdog,
-};
-pub use self::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    pool::{Task, TaskPool},
 };
 
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is

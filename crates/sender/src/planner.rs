@@ -17,7 +17,7 @@ use reshuffle_wire::{control::Goal, relay::AddressBook};
 
 use super::{
     assignment::Assignment,
-    encode::{Batch, BatchKind, Item},
+    batch::{Batch, BatchKind, Item},
     transport::ChunkId,
 };
 

@@ -3,11 +3,7 @@
 use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_samples::Corpus;
 
-use super::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    transport::FetchId,
-};
+use super::{batch::Batch, encode::Encoder, planner::PlanTask, transport::FetchId};
 
 pub enum Task {
     Plan(Box<PlanTask>),

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use reshuffle_plan::SizeProfile;
 
 use super::{
-    encode::Batch,
+    batch::Batch,
     fair_queue::FairQueue,
     pool::{Task, TaskPool},
 };

@@ -22,7 +22,7 @@ use reshuffle_plan::SampleId;
 use reshuffle_samples::ReadError;
 
 use super::{
-    encode::{Batch, BatchKind, Item},
+    batch::{Batch, BatchKind, Item},
     pool::{Task, TaskPool},
 };
 

@@ -16,7 +16,7 @@ use reshuffle_wire::{
 use rustc_hash::FxHashMap;
 
 use super::{
-    encode::{Batch, BatchKind, EncodedBlock, Item},
+    batch::{Batch, BatchKind, EncodedBlock, Item},
     pool::{Task, TaskPool},
     transport::{Asker, Burst, Transport},
 };

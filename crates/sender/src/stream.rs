@@ -9,7 +9,7 @@ use reshuffle_wire::control::{Goal, ToMaster};
 
 use super::{
     assignment::Assignment,
-    encode::Batch,
+    batch::Batch,
     planner::{PlanTask, PlannedSegment, Planner},
     pool::{Task, TaskPool},
     queue::SendQueue,

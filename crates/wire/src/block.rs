@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use crate::{
     key,
     message::{Malformed, put_varint, take_varint},
+    xor::xor,
 };
 
 /// Room for the payload and for the longest keys.
@@ -193,7 +194,7 @@ impl Header {
     }
 
     /// Where each packet lies in the payload. A packet is as long as its longest sample.
-    fn packet_ranges(&self) -> SmallVec<[Range<usize>; 4]> {
+    pub(crate) fn packet_ranges(&self) -> SmallVec<[Range<usize>; 4]> {
         let mut end = 0;
         let lengths = self.packets.iter().map(|&packet| self.span_bytes(self.longest(packet)));
         let next = |length| {
@@ -239,6 +240,7 @@ fn joint_hash(hashes: impl Iterator<Item = [u8; 32]>) -> [u8; 32] {
 }
 
 /// Builds a block at the start of `buffer`. `read(sample, offset, into)` is called once for each sample.
+/// Senders make the same bytes faster, as a [`FramedBlock`](crate::framed_block::FramedBlock).
 pub fn encode<'a, E>(
     header: &Header,
     buffer: &'a mut Vec<u8>,
@@ -389,11 +391,6 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
         scratch.resize(length, 0);
     }
     &mut scratch[..length]
-}
-
-/// XORs `source` into `target`. It stops at the end of the shorter, which is the same as padding with zeros.
-pub(crate) fn xor(target: &mut [u8], source: &[u8]) {
-    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use reshuffle_agreement::newtype;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -136,17 +136,25 @@ impl<'a> Frame<'a> {
             "a reader takes a shard's length from its number"
         );
         let start = out.len();
-        out.push(version::FRAMES.version);
-        out.resize(start + CHECKSUM.end, 0);
-        if sharding.is_anonymous() {
-            out.extend((SINGLE_FRAME + sharding.block_bytes as u16).to_le_bytes());
-        } else {
-            let length = sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT;
-            out.extend(shard.to_le_bytes());
-            out.extend([block.sender.0, block.number, length].map(u32::to_le_bytes).as_flattened());
-        }
+        out.resize(start + sharding.header_bytes(), 0);
         out.extend_from_slice(content);
-        let frame = &mut out[start..];
+        Self::finish(&mut out[start..], block, sharding, shard);
+    }
+
+    /// Writes the header of a frame whose content is in place.
+    pub(crate) fn finish(frame: &mut [u8], block: BlockId, sharding: Sharding, shard: u16) {
+        frame[0] = version::FRAMES.version;
+        let mut fields = &mut frame[CHECKSUM.end..];
+        if sharding.is_anonymous() {
+            fields.put_u16_le(SINGLE_FRAME + sharding.block_bytes as u16);
+        } else {
+            fields.put_u16_le(shard);
+            fields.put_u32_le(block.sender.0);
+            fields.put_u32_le(block.number);
+            fields.put_u32_le(
+                sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT,
+            );
+        }
         let checksum = checksum_of(frame);
         frame[CHECKSUM].copy_from_slice(&checksum);
     }

@@ -69,6 +69,31 @@ impl Folder {
         }
     }
 
+    /// Compares the size but not the times, so that each sender may have its own copy of the corpus.
+    fn open_checked(&self, file: &File) -> Result<fs::File, CorpusError> {
+        if self.only.as_ref().is_some_and(|only| *only != file.path) {
+            return Err(self.changed(&file.path, Change::Removed));
+        }
+        let failed = |cause| self.failure(file, cause);
+        let opened = open_without_blocking(&self.full_path(&file.path)).map_err(failed)?;
+        let metadata = opened.metadata().map_err(failed)?;
+        if !metadata.is_file() || metadata.len() > file.stamp.bytes {
+            Err(self.changed(&file.path, Change::Modified))
+        } else if metadata.len() < file.stamp.bytes {
+            Err(self.changed(&file.path, Change::Truncated))
+        } else {
+            Ok(opened)
+        }
+    }
+
+    fn failure(&self, file: &File, cause: io::Error) -> CorpusError {
+        match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => self.changed(&file.path, Change::Removed),
+            ErrorKind::UnexpectedEof => self.changed(&file.path, Change::Truncated),
+            _ => CorpusError::reading(&self.full_path(&file.path), cause),
+        }
+    }
+
     fn full_path(&self, path: &[u8]) -> PathBuf {
         self.root.join(OsStr::from_bytes(path))
     }
@@ -185,28 +210,15 @@ impl Source for Folder {
         Ok(Some((Box::new(source), file)))
     }
 
-    /// Compares the size but not the times, so that each sender may have its own copy of the corpus.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
-        if self.only.as_ref().is_some_and(|only| *only != file.path) {
-            return Err(self.changed(&file.path, Change::Removed));
-        }
-        let path = self.full_path(&file.path);
-        let failed = |cause: io::Error| match cause.kind() {
-            ErrorKind::NotFound | ErrorKind::NotADirectory => self.changed(&file.path, Change::Removed),
-            ErrorKind::UnexpectedEof => self.changed(&file.path, Change::Truncated),
-            _ => CorpusError::reading(&path, cause),
-        };
-        let opened = open_without_blocking(&path).map_err(failed)?;
-        let metadata = opened.metadata().map_err(failed)?;
-        if !metadata.is_file() || metadata.len() > file.stamp.bytes {
-            Err(self.changed(&file.path, Change::Modified))
-        } else if metadata.len() < file.stamp.bytes {
-            Err(self.changed(&file.path, Change::Truncated))
-        } else {
-            opened.read_exact_at(into, offset).map_err(failed)?;
-            // Afterwards, since a write in place may come at any time.
-            Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
-        }
+        let opened = self.open_checked(file)?;
+        opened.read_exact_at(into, offset).map_err(|cause| self.failure(file, cause))?;
+        // Afterwards, since a write in place may come at any time.
+        Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
+    }
+
+    fn open(&self, file: &File) -> Option<fs::File> {
+        self.open_checked(file).ok()
     }
 
     /// The change time, since a copy or a move may keep the time of modification.

@@ -71,6 +71,11 @@ pub trait Source: Send + Sync {
     /// version that was listed.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError>;
 
+    /// The file itself, if it is on a disk and can be read as it was listed. [`Self::read_at`] says why not.
+    fn open(&self, _file: &File) -> Option<std::fs::File> {
+        None
+    }
+
     /// When the file came here or last changed, by the storage's clock.
     fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError>;
 

@@ -5,7 +5,7 @@ mod interface;
 mod objects;
 
 pub use folder::open_without_blocking;
-pub use interface::{File, Part, Patience, Source, Stamp};
+pub use interface::{File, Patience, Source, Stamp};
 pub use objects::LoneObject;
 
 use crate::{CorpusError, Location, Synthetic};

@@ -7,7 +7,7 @@
 
 use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, tables::get_exp_log};
 
-use crate::{block::xor, frame::SHARD_UNIT_BYTES};
+use crate::{frame::SHARD_UNIT_BYTES, xor::xor};
 
 /// Enough of a block's shards to give any other.
 pub struct Basis<'a> {

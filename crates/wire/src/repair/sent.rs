@@ -54,7 +54,12 @@ impl SentBlock {
         for (shard, content) in (0..).zip(block.chunks(sharding.shard_bytes)) {
             Frame::write(&mut message, id, sharding, shard, content);
         }
-        Self { id, sharding, message: pool.share(message), parity_sent: 0, requests: 0 }
+        Self::framed(id, sharding, pool.share(message))
+    }
+
+    /// From the message that carries all its original frames.
+    pub fn framed(id: BlockId, sharding: Sharding, message: Bytes) -> Self {
+        Self { id, sharding, message, parity_sent: 0, requests: 0 }
     }
 
     pub fn message(&self) -> &Bytes {

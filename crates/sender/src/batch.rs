@@ -1,0 +1,134 @@
+//! The unit of a sender's work: some groups, which any thread can turn into framed blocks.
+
+use std::{collections::VecDeque, ops::Range};
+
+use reshuffle_plan::{Mask, SampleId, SizeProfile};
+use reshuffle_samples::ReadError;
+use reshuffle_wire::{
+    block::MAX_PAYLOAD_BYTES, multicast::Announcement, relay::Receivers, repair::SentBlock,
+};
+use smallvec::SmallVec;
+
+use super::transport::{Burst, ChunkId, FetchId};
+
+/// The most that is read ahead for one batch at a time.
+pub(super) const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
+/// What a read under way counts for at least, however small its sample.
+const LEAST_READ_BYTES: u64 = 32 << 10;
+
+/// What a batch is encoded for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BatchKind {
+    Stream(ChunkId),
+    Fetch {
+        id: FetchId,
+        is_urgent: bool,
+    },
+    /// A repair needs the frames of this block, which were not kept.
+    Reencode {
+        number: u32,
+        stripe: u32,
+    },
+    /// To see whether a sample that could not be read now can. Nothing is sent.
+    Recheck,
+}
+
+/// One group's packets. It becomes one block, or one for each stripe if its samples are large.
+#[derive(Clone)]
+pub(super) struct Item {
+    pub samples: SmallVec<[SampleId; 4]>,
+    pub packets: SmallVec<[Mask; 4]>,
+    pub to: Receivers,
+    /// Only the stripes that overlap these bytes of the first sample. Its receiver alone can check them.
+    pub span: Option<Range<u64>>,
+}
+
+/// Items that go to and fro between the event loop and the encoders, a few megabytes a turn, until all are done.
+pub struct Batch {
+    pub(super) kind: BatchKind,
+    /// What each frame must fit, if it travels as a datagram.
+    pub(super) mtu: Option<u16>,
+    /// Those that are not yet done.
+    pub(super) items: VecDeque<Item>,
+    /// What the last turn has made, and the error that ended it.
+    pub(super) encoded: Vec<EncodedBlock>,
+    pub(super) error: Option<ReadError>,
+    /// Whether that error came after its item's first stripe.
+    pub(super) has_failed_midway: bool,
+    /// As last worked out by [`Self::weigh`].
+    pub(super) weight_bytes: u64,
+    /// The first item, if only some of its stripes are done.
+    pub(super) partial: Option<PartialItem>,
+    /// The samples of the first few items, one after another, if they have been read ahead.
+    pub(super) ahead: VecDeque<Result<Vec<u8>, ReadError>>,
+}
+
+pub(super) struct EncodedBlock {
+    pub block: SentBlock,
+    /// With `stripe` and `mtu`, all that it takes to make the block again.
+    pub item: Item,
+    pub stripe: u32,
+    pub mtu: Option<u16>,
+    pub payload_bytes: u32,
+    pub announcement: Option<Announcement>,
+}
+
+impl EncodedBlock {
+    pub fn burst(&self) -> Burst {
+        Burst {
+            to: self.item.to.clone(),
+            frames: self.block.message().clone(),
+            payload_bytes: self.payload_bytes,
+            announcement: self.announcement,
+        }
+    }
+}
+
+pub(super) struct PartialItem {
+    pub next_stripe: u32,
+    /// One for each sample, which can be checked only at its end.
+    pub hashers: Vec<blake3::Hasher>,
+}
+
+impl Batch {
+    pub(super) fn new(kind: BatchKind, items: VecDeque<Item>) -> Self {
+        Self {
+            kind,
+            mtu: None,
+            items,
+            encoded: Vec::new(),
+            error: None,
+            has_failed_midway: false,
+            partial: None,
+            ahead: VecDeque::new(),
+            weight_bytes: 0,
+        }
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    /// Leaves out the item that has failed.
+    pub(super) fn skip_item(&mut self) {
+        self.partial = None;
+        self.items.pop_front();
+    }
+
+    /// Estimates the memory that the batch will hold in its next turn with an encoder.
+    pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
+        let mut samples = self.items.iter().flat_map(|item| &item.samples);
+        self.weight_bytes = 0;
+        while self.weight_bytes < AHEAD_BYTES
+            && let Some(&sample) = samples.next()
+        {
+            self.weight_bytes += sizes.bounds(sample).1.max(LEAST_READ_BYTES);
+        }
+        self.weight_bytes = self.weight_bytes.clamp(LEAST_READ_BYTES, AHEAD_BYTES);
+    }
+
+    /// Whether to [`Encoder::advance`] it next, and not read ahead again.
+    pub fn has_read_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+}
