@@ -47,8 +47,7 @@ Now one object holds a slot for each name. For an earlier checkpoint it is regis
 ## What remains
 
 Preparing an optimizer under Accelerate is taken to say that it changes the weights. A loop that never steps it is refused from its second batch on.
-At its first it is refused only if the gradients show it: with `loss.backward()`, an update by hand and `zero_grad`, or `accelerator.backward` and no `zero_grad`,
-it looks like an ordinary loop before its first step, and a resume repeats that batch. Only reading the weights could tell them apart.
+At its first it can look like an ordinary loop before its first step, so [a checksum of the weights](loops-that-could-mean-two-things.md) tells them apart.
 
 A step is taken to cover the batch in hand. A module that keeps its batch for a later step must commit with `ahead=True`.
 DeepSpeed's step inside `backward` follows its source in Accelerate, and has not been run.

@@ -32,7 +32,7 @@ The first four import no framework. A mark holds its span, so no table of old pa
 Seeds 0 to 199 of `stop_and_resume.py` found two bugs that the judge's programs had not, both from a look in the middle of a pass that owed batches lead. The look took the dataset to the pass's other epoch, which ended training.
 And its count, which left out the owed batches, could be taken for the loop's.
 
-A state of 0.2.0 that owes batches resumes in the epoch that it notes for the loop. If that lies beyond the job's last, the loop has no pass for them unless it names their epoch. 0.2.0 told those loops apart by their source.
+A state of 0.2.0 that owes batches resumes in the epoch that it notes for the loop. If that lies beyond the job's last, the loop has no pass for them unless it names their epoch. 0.2.0 told those loops apart by their source. Now [the process fails](loops-that-could-mean-two-things.md).
 
 A rank is named by its worker and local rank, since its number in the group may differ in the next launch.
 
@@ -48,6 +48,7 @@ Chosen: a resumed pass raises as it runs out, if the program has ever asked for 
 The state notes the step's size, since a rest may be shorter than one step. A pass that owed batches have made longer raises at its start.
 
 This refuses some right programs: one that asks for `len` for its scheduler, and deals with its last gradients after the pass. One call of `next_pass_length` mends that. `list(loader)` and tqdm do not count as asking.
+The check was [narrowed and widened later](loops-that-could-mean-two-things.md#the-check-of-len).
 
 ## Ranks with unequal counts
 
@@ -77,16 +78,26 @@ Validation follows the slice that the process trains on. A trainer that is not e
 A loop with no loader has no end that we can see, and a whole shuffled pass also goes through 1/N of the samples. But at that point the ranks of a division have read disjoint positions.
 So each publishes its lowest 32, and the last to do so raises if none is shared. Ranks with no group use a file on their machine. A stride, or a block other than the first, needs no comparison.
 
-A whole pass that begins with just the reads of a division is now refused. Ranks that divide by seeds of their own still look like whole passes: that raises at the next `set_epoch`, or is logged as the dataset goes.
+A whole pass that begins with just the reads of a division is now refused. Ranks that divide by seeds of their own still look like whole passes: that raises at the next `set_epoch`, or fails the process as it exits.
 
 ## What the stack still decides
 
 The checks look up the stack, and only raise. One such look used to overrule a `StatefulDataLoader`'s stale count. That now goes by the dataset's own reads, and the look raises if it disagrees.
 The first try, "nothing read since `set_epoch`", was silently wrong for a wrapper that begins with other samples.
 
-One use is no check. A loader from stock `accelerator.prepare` calls `set_epoch` with its own count of passes, and the stack tells that call from the program's. It picks the epoch to read, and no position within it.
+A loader from stock `accelerator.prepare` calls `set_epoch` with its own count of passes. The stack used to tell that call from the program's, and pick the epoch. Now it only raises if the two differ.
 
 ## Size
 
-The aim was a package of under 5,800 lines, from 7,570. It is missed, at about 7,300. Deleting the inference left 5,608. Marks, stages, states for each rank and the cases above added 1,100, and the frameworks' commits 600.
-A scan for unused names finds none. Sharing one record among the read checks would save under 100 lines, by estimate, and was not built. Even with all 1,250 lines of those checks deleted, the package would be over the aim.
+The aim was a package of under 5,800 lines, from 7,570. It is missed, at about 7,560 before `Stream`. Deleting the inference left 5,608. Marks, stages, states for each rank and the cases above added 1,100,
+the frameworks' commits 600, and [later refusals](loops-that-could-mean-two-things.md) 240.
+
+| part | lines | why it stays |
+|---|---|---|
+| the three frameworks | 1,670 | Each keeps counts and checkpoints of its own, which must be made to agree with the position. |
+| checks that only raise | 1,490 | They catch a second division or a repeated epoch, which are otherwise silent. Their thresholds are the guesses that are left, but a wrong one changes no sample. |
+| position, marks and `EpochLoader` | 1,430 | This is the contract. |
+| client, datasets, ranks, states, validation, Ray | 2,970 | |
+
+A second reading merged five copies of one collective, two polling loops and two lists of loader options, for a few dozen lines. A scan for unused names had found none.
+Even with every check deleted the package would be over the aim, so reaching it means dropping a feature as well. No redesign of the checks or the frameworks' modules was built.

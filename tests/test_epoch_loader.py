@@ -254,6 +254,15 @@ def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):
     assert [places_in(passing_over_errors(loader)) for _ in range(2)] == [[], ORDER[101:]]
 
 
+def test_a_look_at_each_step_may_reach_the_end_of_a_resumed_rest(socket):
+    loader, trained = resumed_after(socket, 10), []
+    for number, batch in enumerate(loader, 1):
+        trained += places_in([batch])
+        loader.commit(number)
+        list(islice(loader, 3))
+    assert trained + train(loader) == ORDER[80:]
+
+
 def test_a_look_that_stays_open_does_not_hold_a_short_rest_back(socket):
     loader = resumed_after(socket, 11)
     next(_look := iter(loader))

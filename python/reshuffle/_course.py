@@ -60,7 +60,8 @@ class Pass:
     def tally_with(self, count: int, *, ahead: bool) -> Tally | None:
         if ahead:
             return self.furthest if self.furthest.count >= count else None
-        return next((it for it in reversed(self.tallies) if it.count == count), None)
+        fitting = (it for it in reversed(self.tallies) if it.count == count)
+        return max(fitting, key=lambda it: it.is_open, default=None)
 
 
 class Course:
@@ -317,6 +318,9 @@ class Course:
             return False
         if latest and latest.is_last and latest.epoch == current.epoch:
             return True
+        own = self._counted
+        if own and own in current.tallies and own.is_open and own.attempts < current.furthest.attempts:
+            return False  # only a look has come to the end
         # A program that has never committed may only be reading. If it is not, its first commit raises.
         is_in_doubt = current.may_be_a_look and (self.is_told or current.furthest.attempts <= PEEK_BATCHES)
         return current.is_read_through and (self._has_commit() or not is_in_doubt)

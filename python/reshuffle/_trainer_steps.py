@@ -29,7 +29,7 @@ class Steps(TrainerCallback):
 
     def __init__(self, loader: EpochLoader, given: Any, fetched: Callable[[], int]) -> None:
         self.loader, self._given, self._fetched = loader, given, fetched
-        loader._is_led, loader._to_commit, loader._to_load = (
+        loader._course.is_led, loader._to_commit, loader._to_load = (
             True,
             TO_COMMIT,
             "call train(checkpoint, untrained=k)",

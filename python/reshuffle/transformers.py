@@ -24,7 +24,7 @@ from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import Staged
 from reshuffle._trainer_steps import TO_COMMIT, Steps
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
-from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader
+from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader, _validation
 
 __all__ = ["Trainer", "last_checkpoint"]
 
@@ -33,16 +33,7 @@ if not hasattr(transformers.Trainer, "_init_training_state"):
     raise ImportError(f"reshuffle.transformers does not work with transformers {transformers.__version__}")
 
 # What our loader keeps of the one that the stock Trainer makes.
-LOADER_OPTIONS = (
-    "collate_fn",
-    "num_workers",
-    "pin_memory",
-    "worker_init_fn",
-    "multiprocessing_context",
-    "prefetch_factor",
-    "persistent_workers",
-    "in_order",
-)
+LOADER_OPTIONS = (*_validation.LOADER_OPTIONS, "in_order")
 
 
 def last_checkpoint(folder: str | os.PathLike[str]) -> str | None:

@@ -13,6 +13,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
+from reshuffle.torch._group import has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import Replica
 
@@ -129,7 +130,3 @@ def _reach(socket: str) -> str:
             raise
     _reached.add(socket)
     return socket
-
-
-def has_process_group() -> bool:
-    return dist.is_available() and dist.is_initialized()

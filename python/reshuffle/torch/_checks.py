@@ -15,8 +15,8 @@ from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown
 from reshuffle._course import PEEK_BATCHES
 from reshuffle._exit import fail_at_exit
-from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
+from reshuffle.torch._group import has_process_group
 from reshuffle.torch._loader import (
     Fetch,
     FetchFinder,

@@ -5,17 +5,15 @@ process group's store, and give up after a while. See journal/the-position-is-co
 """
 
 import json
-import time
 import warnings
 import weakref
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
 
 from reshuffle import PositionUnknown
 from reshuffle.torch import _state
-from reshuffle.torch._shares import group_store
+from reshuffle.torch._group import group_store, wait_until
 
 # How long a rank waits for the others if they came to its last save, and if they may never come.
 PATIENCE_S = 10.0
@@ -80,7 +78,7 @@ def _meet(store: Any, own: Count, ranks: int, patience_s: float) -> list[Count] 
         proposal = {"counts": [json.loads(it) for it in store.get(f"{save}/counts").splitlines()]}
         store.set(f"{save}/counts", "-")
     else:
-        _wait(lambda: store.check([f"{save}/result"]), patience_s)
+        wait_until(lambda: store.check([f"{save}/result"]), patience_s)
     # The first proposal stands, so all ranks get the same result.
     result = json.loads(store.compare_set(f"{save}/result", "", json.dumps(proposal)))
     counts = [Count(*it) for it in result["counts"]]
@@ -92,7 +90,7 @@ def _meet(store: Any, own: Count, ranks: int, patience_s: float) -> list[Count] 
     differs = (first.job, first.epoch) == (own.job, own.epoch) and _common_count([first, own]) is None
     # A rank that has saved more often than this one was at an earlier step, and so proves nothing.
     saves = f"saves/{result['alone']}"
-    if differs and first.is_by_steps and not _wait(lambda: store.add(saves, 0) > save, PATIENCE_S):
+    if differs and first.is_by_steps and not wait_until(lambda: store.add(saves, 0) > save, PATIENCE_S):
         raise PositionUnknown(
             f"rank {result['alone']} has saved {first.trained} samples as every rank's count, but this "
             f"rank has trained on {own.trained}, so do not resume from that state. To fix it, call "
@@ -105,10 +103,3 @@ def _common_count(counts: list[Count]) -> int | None:
     """The one count that is true of all these ranks. A rank that has run out agrees with any higher one."""
     most = max(it.trained for it in counts)
     return most if all(it.trained == most or it.trained >= it.length for it in counts) else None
-
-
-def _wait(is_done: Callable[[], bool], patience_s: float) -> bool:
-    deadline = time.monotonic() + patience_s
-    while not (done := is_done()) and time.monotonic() < deadline:
-        time.sleep(0.005)
-    return done

@@ -15,9 +15,10 @@ import torch.utils.data
 from reshuffle import EpochRepeated, Error, Progress, Slice, Worker
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
-from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
+from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
+from reshuffle.torch._group import from_all_ranks, has_process_group
 from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
@@ -377,11 +378,7 @@ class Dataset(WorkerDataset[T]):
 
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
-        if not (self._ranks.by_worker and has_process_group()):
-            return None
-        everyone = [own] * dist.get_world_size(self._group)
-        dist.all_gather_object(everyone, own, self._group)
-        return everyone
+        return from_all_ranks(own, self._group) if self._ranks.by_worker and has_process_group() else None
 
     def _check_accelerates_count(self, count: int) -> None:
         """Accelerate's loader sets its count of whole passes as the epoch. Raises unless that is meant."""

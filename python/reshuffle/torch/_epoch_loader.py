@@ -19,8 +19,8 @@ from reshuffle._position import Position, Saved, Span
 from reshuffle.torch import _state
 from reshuffle.torch._checks import epoch_repeated
 from reshuffle.torch._failures import Batches, Failure
-from reshuffle.torch._flags import Flags
 from reshuffle.torch._frameworks import EPOCH_LOADER
+from reshuffle.torch._group import Flags
 from reshuffle.torch._length_check import LengthCheck
 from reshuffle.torch._passes import is_repeat
 from reshuffle.torch._spans import SpanReader
@@ -261,15 +261,6 @@ class EpochLoader:
 
     # What our modules for frameworks call or override.
 
-    @property
-    def _is_led(self) -> bool:
-        """Whether a framework names every epoch."""
-        return self._course.is_led
-
-    @_is_led.setter
-    def _is_led(self, is_led: bool) -> None:
-        self._course.is_led = is_led
-
     def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
         """Commits for all ranks, or if `is_own` for this one only."""
         self._is_own = is_own
@@ -319,7 +310,7 @@ class EpochLoader:
 
     @property
     def _is_checked(self) -> bool:
-        return self.dataset._checks.is_on and not self._is_led
+        return self.dataset._checks.is_on and not self._course.is_led
 
     def _iterate(self, *, is_marked: bool) -> Batches:
         tally = self.latest_tally = Tally(is_marked=is_marked)
@@ -409,9 +400,9 @@ class EpochLoader:
     def _follow_dataset(self) -> None:
         """Takes in an epoch that the program has given to the dataset itself."""
         epoch, course = self.dataset._take_asked_epoch(), self._course
-        if epoch is None or (self._is_led and epoch == course.epoch):
+        if epoch is None or (self._course.is_led and epoch == course.epoch):
             return
-        if self._is_led:
+        if self._course.is_led:
             raise Error(
                 f"the trainer is in epoch {course.epoch}, but the dataset was set to epoch {epoch}; "
                 "remove that call of set_epoch(), since the trainer makes its own"
@@ -428,7 +419,7 @@ class EpochLoader:
     def _saved(self) -> Saved:
         """This rank's own state. Changes nothing, since a signal handler may ask at any moment."""
         course, epoch, start = self._course, self.dataset._asked_epoch, self._course.resumes_from
-        if not (epoch is None or self._is_led or (start and epoch < start.epoch)):
+        if not (epoch is None or self._course.is_led or (start and epoch < start.epoch)):
             course = copy.copy(course)
             course.set_epoch(epoch)
         saved = self._untold or course.saved()

@@ -11,7 +11,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle._marks import Mark
 from reshuffle.torch._epoch_loader import EpochLoader
-from reshuffle.torch._flags import Flags
+from reshuffle.torch._group import Flags
 
 
 class FrameworkLoader(EpochLoader):

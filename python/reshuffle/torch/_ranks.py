@@ -5,11 +5,11 @@ import zlib
 from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import torch.distributed as dist
 
 from reshuffle import Error, Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
+from reshuffle.torch._group import from_all_ranks
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -34,8 +34,7 @@ class Ranks:
         Ranks are local to each other if they reach the same worker, which holds under any launcher, whatever
         variables it sets.
         """
-        places: list[Any] = [None] * dist.get_world_size(group)
-        dist.all_gather_object(places, (worker_name, job, os.environ.get(LAUNCH_VARIABLE)), group)
+        places = from_all_ranks((worker_name, job, os.environ.get(LAUNCH_VARIABLE)), group)
         names, jobs, launches = zip(*places, strict=True)
         _check_one_launch(launches)
         _check_one_job(jobs)
@@ -125,8 +124,7 @@ def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessG
     epoch, checkpoint, index = resume
     own = f"epoch {epoch}" + (f" after checkpoint {checkpoint}" if checkpoint else "") + f" at sample {index}"
     # A checkpoint lists the workers, so every rank's to every rank would be a lot to send.
-    digests = [0] * dist.get_world_size(group)
-    dist.all_gather_object(digests, zlib.crc32(own.encode()), group)
+    digests = from_all_ranks(zlib.crc32(own.encode()), group)
     if differing := [rank for rank, digest in enumerate(digests) if digest != digests[0]]:
         raise StateMismatch(
             f"ranks 0 and {differing[0]} go on from different points (this one from {own:.200}); "

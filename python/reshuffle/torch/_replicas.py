@@ -13,6 +13,7 @@ import torch.distributed as dist
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
+from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._ranks import Ranks
 
 
@@ -35,8 +36,7 @@ class Replica:
     @classmethod
     def gather(cls, worker: str, dp_rank: int) -> "Replica | None":
         """Exchanges places with all other ranks, in a collective call. None if no two share a `dp_rank`."""
-        places: list[Any] = [None] * dist.get_world_size()
-        dist.all_gather_object(places, (dp_rank, worker))
+        places = from_all_ranks((dp_rank, worker))
         members: dict[int, list[int]] = {}
         readers: dict[int, dict[str, int]] = {}
         for rank, (replica, name) in enumerate(places):
@@ -76,8 +76,7 @@ class Replica:
 
     def of_readers(self, number: int) -> list[int]:
         """Each reader's `number`, in the order of their turns. A collective call."""
-        everyone: list[Any] = [None] * dist.get_world_size(self._live_group())
-        dist.all_gather_object(everyone, (dist.get_rank(), number), self._live_group())
+        everyone = from_all_ranks((dist.get_rank(), number), self._live_group())
         return [dict(everyone)[it] for it in self.readers]
 
     def _live_group(self) -> "dist.ProcessGroup":

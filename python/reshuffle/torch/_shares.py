@@ -8,12 +8,13 @@ own seed, only the way that the pass ended can tell. They talk through the proce
 import json
 import os
 import tempfile
-import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
+
+from reshuffle.torch._group import group_store, wait_until
 
 # How many ranks compare their reads.
 WINDOW = 32
@@ -39,9 +40,7 @@ class Suspicion(NamedTuple):
         everyone, own = dist.get_process_group_ranks(group or dist.group.WORLD), dist.get_rank(group)
         first, store = own - own % self.ranks, group_store()
         keys = [self._key(rank) for rank in everyone[first : first + self.ranks][:WINDOW]]
-        deadline = time.monotonic() + PATIENCE_S * waits
-        while not store.check(keys) and time.monotonic() < deadline:
-            time.sleep(0.01)
+        wait_until(lambda: store.check(keys), PATIENCE_S * waits)
         return len(keys) > 1 and store.check(keys) and _is_division(store, keys)
 
     def is_confirmed_locally(self, lease: int, local_rank: int) -> bool:
@@ -68,7 +67,3 @@ def _is_division(store: Any, keys: Sequence[str]) -> bool:
     lowest, orders = zip(*(json.loads(store.get(key)) for key in keys), strict=True)
     indices = [index for of_rank in lowest for index in of_rank]
     return len(set(indices)) == len(indices) or (None not in orders and len(set(orders)) > 1)
-
-
-def group_store() -> Any:
-    return dist.distributed_c10d._get_default_store()

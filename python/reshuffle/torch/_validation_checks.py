@@ -7,7 +7,7 @@ import torch.distributed as dist
 from torch.utils.data import get_worker_info
 
 from reshuffle import DividedTwice
-from reshuffle.torch._base import has_process_group
+from reshuffle.torch._group import has_process_group
 from reshuffle.torch._loader import FetchFinder, Loader, current_divider, current_loader
 from reshuffle.torch._ranks import Ranks
 
