@@ -88,6 +88,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Python and the frameworks
 
 - [The position is committed, and never inferred](the-position-is-committed.md), with [where each old test of loops went](the-tests-of-loops.md) and [a check of those tests](a-check-of-the-tests-of-loops.md)
+- [Loops whose calls could mean two things](loops-that-could-mean-two-things.md)
 - [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart
 - [A map-style dataset](a-map-style-dataset.md): ranks, tails and resuming
 - [Catching a second division, and a second pass](catching-a-second-division.md): mistakes that raise

@@ -26,11 +26,13 @@ Python's `atexit` cannot set an exit status, and `os._exit` there would skip the
 
 It refused every accumulating loop that had asked for `len`, as for a log line, and left a short step to the end of a resumed pass. Deferring it to the next call would have missed a job's last epoch.
 Now the state notes what a whole pass has shown: a commit of its short last step, or none. With none, `len` is free. With one, a resumed pass that lacks it raises, even if only tqdm asked.
-Before the first whole pass, and behind a prefetcher, nothing is known and the earlier rule holds.
+Before the first whole pass, and behind a prefetcher, nothing is known and the earlier rule holds. What that lets through fails the process, unless a commit, `end_epoch` or `set_epoch` follows.
 
 ## The wait in `state_dict(consumed=)`
 
 Without it, ranks with unequal counts could not share a state. So a rank that saves alone says so, with `alone=True`. That also keeps it from putting the ranks' counts of saves out of step.
+
+The store's own calls have no timeout, so a save hung for ever once the store's machine was frozen. Each call now runs on a thread, which a save gives 10 s.
 
 ## What no call shows
 
@@ -39,4 +41,3 @@ Without it, ranks with unequal counts could not share a state. So a rank that sa
 - A marks loop that names no epoch, and works out its count from what it has committed. In the third row's case it now gets one pass too many. It was already wrong if it saved at an epoch's last batch with that epoch's number.
 - A look through `marked()` that uses up a resumed rest. A prefetcher that runs on across epochs does the same.
 - Accelerate's very first step on a batch that has several.
-- The last step of a first epoch, if the loop finds it by tqdm's total. This is a known issue.

@@ -13,6 +13,7 @@ from cluster import Cluster, write_corpus
 from faults.power import Disks
 from launches import Network, Site
 from no_cloud import close_every_cloud
+from reshuffle import _exit
 
 # Tests that name no start method pass lambdas to their loaders, and Python 3.14 no longer forks by default.
 multiprocessing.set_start_method("fork", force=True)
@@ -25,6 +26,13 @@ def pytest_xdist_auto_num_workers():
     More than 12 gain nothing, as the longest test then sets the time.
     """
     return min(len(os.sched_getaffinity(0)) + 1, 12)
+
+
+@pytest.fixture(autouse=True)
+def _forget_what_is_owed():
+    """A test may drop a loader with work undone, for which a training program's process would fail."""
+    yield
+    _exit._owed.clear()
 
 
 def pytest_addoption(parser):

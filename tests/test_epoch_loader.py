@@ -487,17 +487,37 @@ RESUME = """
 import json, sys, torch, reshuffle.torch as ours
 loader = ours.EpochLoader(torch.utils.data.DataLoader(ours.Dataset(sys.argv[1], tail="pad"), 8))
 loader.load_state_dict(json.loads(sys.argv[2]))
-assert not range(loader.next_epoch, 1)
 """
+
+
+def end_of_resumed(socket, state, program):
+    """The exit status and the log of a process that loads the state and runs the program."""
+    arguments = [sys.executable, "-c", RESUME + program, socket, json.dumps(state)]
+    process = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    return process.returncode, process.stderr
 
 
 @pytest.mark.parametrize("remedy", ["", "loader.end_epoch()", "loader.set_epoch(0); (_,) = loader"])
 def test_owed_batches_of_0_2_0_that_get_no_pass_fail_the_process(socket, remedy):
     dataset = json.dumps({"job": Places(socket)._await_job().id, "loop_epoch": 1} | MID_EPOCH)
     state = {"epoch": 0, "is_over": False, "dataset": dataset, "turn": 0, "layout": ""}
-    command = [sys.executable, "-c", RESUME + remedy, socket, json.dumps(state)]
-    ended = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert (ended.returncode, "loader.set_epoch(0)" in ended.stderr) == ((0, False) if remedy else (1, True))
+    status, log = end_of_resumed(socket, state, f"assert not range(loader.next_epoch, 1)\n{remedy}")
+    assert (status, "loader.set_epoch(0)" in log) == ((0, False) if remedy else (1, True))
+
+
+BY_A_BARS_TOTAL = """
+import tqdm
+for number, _ in enumerate(bar := tqdm.tqdm(loader), 1):
+    if number % 4 == 0 or number == bar.total:
+        loader.commit(number)
+"""
+
+
+@pytest.mark.parametrize("remedy", ["", "loader.end_epoch()", "loader.commit(number)"])
+def test_a_last_step_that_waits_for_a_progress_bars_total_fails_the_process(socket, remedy):
+    state = resumed_after(socket, 8, every=4).state_dict()
+    status, log = end_of_resumed(socket, state, BY_A_BARS_TOTAL + remedy)
+    assert (status, "next_pass_length" in log) == ((0, False) if remedy else (1, True))
 
 
 def raising_at(*places, error=OSError):

@@ -500,15 +500,3 @@ def test_a_look_before_the_loop_never_uses_up_a_resumed_rest(socket, look):
         epochs(run)
 
     assert set(outcomes(socket, program, COUNTS, Error)) == {"exact", "refused"}
-
-
-def test_a_jobs_only_epoch_may_find_its_last_batch_by_a_progress_bars_total(socket):
-    def program(run):
-        for _ in range(run.loader.next_epoch, 1):
-            for number, batch in enumerate(bar := tqdm(run.loader, file=io.StringIO()), 1):
-                run.loss(batch | {"at": number}).backward()
-                if number % 4 == 0 or number == bar.total:
-                    run.step()
-        run.waiting.clear()
-
-    assert not outcomes(socket, program, COUNTS, Error)["wrong"]

@@ -1,8 +1,13 @@
 """States among several ranks: one rank's serves for all, or the others refuse it."""
 
+import os
+import signal
+import sys
 from contextlib import nullcontext
 from functools import partial
 from itertools import islice
+from subprocess import PIPE, Popen
+from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
@@ -11,7 +16,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, new_loader, places_in
-from reshuffle.torch import EpochLoader, _counts
+from reshuffle.torch import EpochLoader, _counts, _group
 from test_dataset import run_group
 from test_epoch_loader import passing_over_errors, raising_at, train
 from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
@@ -171,6 +176,28 @@ def save_alone_between_common_saves(rank, socket):
 
 def test_a_rank_that_says_it_saves_alone_waits_for_no_other(up, tmp_path):
     on_two_machines(up, tmp_path, save_alone_between_common_saves)
+
+
+def save_while_the_store_is_frozen(rank, socket):
+    _group.SAVE_PATIENCE_S = 0.2
+    trained = train(loader := new_loader(socket, batch_size=4), 3)
+    serve = "import torch; print((s := torch.distributed.TCPStore('127.0.0.1', 0, 1, True)).port); input()"
+    with Popen([sys.executable, "-uc", serve], stdin=PIPE, stdout=PIPE) as server:
+        try:
+            store = dist.TCPStore("127.0.0.1", int(server.stdout.readline()))
+            server.send_signal(signal.SIGSTOP)
+            os.waitpid(server.pid, os.WUNTRACED)
+            with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
+                assert loader.dataset.state_dict(consumed=12)["start"] == 12
+                with pytest.warns(UserWarning, match="only this rank"):
+                    state = loader.state_dict()
+        finally:
+            server.kill()
+    assert trained + places_in(new_loader(socket, state)) == [it % 101 for it in range(rank, 102, 2)]
+
+
+def test_a_save_ends_though_the_groups_store_is_frozen(up, tmp_path):
+    run_group(tmp_path, save_while_the_store_is_frozen, [up(1).socket("w0")] * 2)
 
 
 def save_on_one_rank(rank, socket):

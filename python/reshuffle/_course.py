@@ -1,30 +1,15 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
-import atexit
 import warnings
 from dataclasses import dataclass, field
 
+from reshuffle import _exit
 from reshuffle._commits import Commits
-from reshuffle._exit import fail_at_exit
 from reshuffle._marks import Mark, Tally, miscounted
 from reshuffle._position import Position, Saved, Span
 from reshuffle.errors import EpochRepeated, PositionUnknown
 
 PEEK_BATCHES = 3
-
-# A state of 0.2.0 names the epoch after its owed batches, even if the job has no such epoch. For the position
-# of each such state: whether a loop has been told to start beyond it, and has had no pass.
-_passed_over: dict[Position, bool] = {}
-
-
-@atexit.register
-def _report_passed_over() -> None:
-    for position in filter(_passed_over.get, _passed_over):
-        fail_at_exit(
-            f"the loaded state owes the last batches of epoch {position.epoch}, and the loop has had no pass "
-            f"for them. To train on them, call loader.set_epoch({position.epoch}) and make one pass. To drop "
-            "them, call loader.end_epoch() after the loop"
-        )
 
 
 @dataclass(eq=False)
@@ -183,8 +168,14 @@ class Course:
         """A program that asks is taken to start its loop there."""
         if self._awaits_loop:
             self._awaits_loop, self._marked_epoch = False, 0
+        # A state of 0.2.0 names the epoch after its owed batches, even if the job has no such epoch.
         if self._loaded and self._read_epoch < 0 and self.start.epoch < self.epoch and not self.is_led:
-            _passed_over.setdefault(self.start, True)
+            _exit.owe(
+                self.start,
+                f"the loaded state owes the last batches of epoch {self.start.epoch}, and the loop has had "
+                f"no pass for them. To train on them, call loader.set_epoch({self.start.epoch}) and make one "
+                "pass. To drop them, call loader.end_epoch() after the loop",
+            )
         return self.epoch + self._is_finished()
 
     def is_past(self, epoch: int) -> bool:
@@ -228,7 +219,7 @@ class Course:
         current = self.open_pass()
         if self.is_led:
             return current
-        if current.may_be_a_look:
+        if current.may_be_a_look and not self._has_commit():
             raise _rest_was_not_committed(self.epoch)
         if self._awaits_loop:
             raise PositionUnknown(
@@ -306,7 +297,7 @@ class Course:
 
     def _see_to_owed(self) -> None:
         if self.start.epoch < self.epoch:
-            _passed_over[self.start] = False
+            _exit.settle(self.start)
 
     def _has_commit(self) -> bool:
         """Whether any batch of the current pass is committed."""

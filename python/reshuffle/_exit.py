@@ -1,9 +1,29 @@
 """Fails the process for a mistake that shows only as the program ends, when no caller is left to raise in."""
 
+import atexit
 import ctypes
 import logging
+from collections.abc import Hashable
 
 log = logging.getLogger("reshuffle")
+
+# What to say of each thing that the program has yet to do. None once it is done.
+_owed: dict[Hashable, str | None] = {}
+
+
+def owe(thing: Hashable, problem: str) -> None:
+    """Fails the process with this problem, unless the thing is settled at some time."""
+    _owed.setdefault(thing, problem)
+
+
+def settle(thing: Hashable) -> None:
+    _owed[thing] = None
+
+
+@atexit.register
+def _report_owed() -> None:
+    for problem in filter(None, _owed.values()):
+        fail_at_exit(problem)
 
 
 def fail_at_exit(problem: object) -> None:

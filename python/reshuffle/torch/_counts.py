@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import torch.distributed as dist
 
-from reshuffle import PositionUnknown
+from reshuffle import PositionUnknown, Timeout
 from reshuffle.torch import _state
 from reshuffle.torch._group import group_store, wait_until
 
@@ -60,9 +60,8 @@ def _exchange(own: Count, group: "dist.ProcessGroup | None") -> list[Count] | No
         patience_s = GLANCE_S if came is False else PATIENCE_S
     try:
         prefix = f"reshuffle/counts/{ranks[0]}-{ranks[-1]}-{len(ranks)}"
-        store = dist.PrefixStore(prefix, group_store())  # type: ignore[attr-defined]
-        counts = _meet(store, own, len(ranks), patience_s)
-    except RuntimeError:  # the store has gone with its rank, and this one saves what it can
+        counts = _meet(group_store(prefix, is_saving=True), own, len(ranks), patience_s)
+    except (RuntimeError, Timeout):  # the store has gone with its rank, and this one saves what it can
         counts = None
     _all_came[members] = counts is not None
     if counts and all((it.job, it.epoch) == (own.job, own.epoch) for it in counts):

@@ -105,6 +105,7 @@ class EpochLoader:
     def end_epoch(self) -> None:
         """Says that nothing more is owed of the last pass's epoch, as when its last gradients are dropped."""
         self._course.end_epoch()
+        self._lengths.note_word()
         self._is_own, self._gathered = False, None
 
     def gather(self) -> None:
@@ -120,7 +121,7 @@ class EpochLoader:
         self._gathered = states[0] if is_common else states[0].with_ranks(positions)
 
     def state_dict(self) -> dict[str, Any]:
-        """The position after the last commit. It never raises or waits.
+        """The position after the last commit. It never raises, and waits for no other rank.
 
         One rank's state serves for all if the loop commits counts, or after `gather`. If batches have been
         handed out and there has been no commit, it warns, and the state loads only with `untrained`.
@@ -201,6 +202,7 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         commits = self._course.commits
         self._course.set_epoch(operator.index(epoch))
+        self._lengths.note_word()
         if self._course.position != commits.position:
             self._is_own, self._gathered = False, None
 

@@ -1,14 +1,20 @@
 """How ranks tell each other things: in a collective call, or through the process group's store."""
 
+import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import torch.distributed as dist
 
+from reshuffle import Timeout
+
 A = TypeVar("A")
+
+SAVE_PATIENCE_S = 10.0
 
 
 def has_process_group() -> bool:
@@ -22,8 +28,38 @@ def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:
     return everyone
 
 
-def group_store() -> Any:
-    return dist.distributed_c10d._get_default_store()
+@dataclass(frozen=True)
+class _TimedStore:
+    """A store's calls have no timeout, and would wait for ever for a machine that is frozen or cut off."""
+
+    store: Any
+    patience_s: float
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        return partial(self._call, getattr(self.store, name))
+
+    def _call(self, method: Callable[..., Any], *arguments: Any) -> Any:
+        answer: Future[Any] = Future()
+
+        def ask() -> None:
+            try:
+                answer.set_result(method(*arguments))
+            except Exception as error:
+                answer.set_exception(error)
+
+        thread = threading.Thread(target=ask, daemon=True)
+        thread.start()
+        thread.join(self.patience_s)
+        if not answer.done():
+            raise Timeout(f"the process group's store has not answered for {self.patience_s:.0f} s")
+        return answer.result()
+
+
+def group_store(prefix: str | None = None, *, is_saving: bool = False) -> Any:
+    """Its calls raise `Timeout` when the group's collectives would, or sooner in a save."""
+    store: Any = dist.distributed_c10d._get_default_store()
+    patience_s = SAVE_PATIENCE_S if is_saving else store.timeout.total_seconds()
+    return _TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
 
 
 def wait_until(is_done: Callable[[], bool], patience_s: float) -> bool:
@@ -47,7 +83,9 @@ class Flags:
             group_store().add(f"reshuffle/{self.name}/{epoch}", 1)
 
     def has(self, epoch: int | None = None) -> bool:
-        if self.name and dist.is_initialized():
-            with suppress(dist.DistError):  # a job that is failing must still be able to save
-                return bool(group_store().check([f"reshuffle/{self.name}/{epoch}"]))
-        return False
+        """True too if the store is silent. If it has gone, the failing job must still be able to save."""
+        try:
+            key = f"reshuffle/{self.name}/{epoch}"
+            return bool(self.name and dist.is_initialized() and group_store(is_saving=True).check([key]))
+        except (Timeout, RuntimeError) as error:
+            return isinstance(error, Timeout)

@@ -6,7 +6,7 @@ One that reads just `len(loader)` batches leaves some of a longer pass unread.
 
 from dataclasses import replace
 
-from reshuffle import Error
+from reshuffle import Error, _exit
 from reshuffle._marks import Mark
 from reshuffle._position import Saved
 from reshuffle.torch._loader import is_in_a_progress_bar
@@ -37,10 +37,20 @@ class LengthCheck:
         # Whether a whole pass that ends part-way through a step gets a commit there. None until one has.
         self._steps_at_end: bool | None = None
         self._has_short_step = False
+        # Stands for the last batches of a resumed pass, until the program has said what became of them.
+        self._tail: object = None
+        self._tail_epoch = 0
+
+    def note_word(self) -> None:
+        """The program has accounted for those batches, or has been told of them."""
+        _exit.settle(self._tail)
+        self._tail = None
 
     def load(self, saved: Saved) -> None:
         self._step_batches, self._steps_at_end = saved.step_batches, saved.steps_at_end
         self._has_measured = False
+        self._tail_epoch = saved.position.epoch
+        self.note_word()
 
     def noted_in(self, saved: Saved) -> Saved:
         """Adds what a resumed pass may be too short to show."""
@@ -58,6 +68,8 @@ class LengthCheck:
         since = before.batches if before and before.epoch == mark.epoch else 0
         batches = mark.batches - since
         self._reads_ahead |= is_behind
+        if mark.is_last or mark.epoch != self._tail_epoch:
+            self.note_word()
         self._has_short_step = mark.is_last and batches < self._step_batches
         if since and not mark.is_last:
             self._step_batches = min(self._step_batches, batches) if self._has_measured else batches
@@ -88,13 +100,18 @@ class LengthCheck:
         # With no commit in two steps' worth of batches, this pass is not one that trains.
         if not (is_short and step and (batches - committed) % step and (committed or batches < 2 * step)):
             return
-        is_missed = self._was_asked and not self._reads_ahead and (self._steps_at_end or has_gone_on)
-        if self._may_go_by_whole() or (is_missed and self._steps_at_end is not False):
-            danger = (
-                "The last batches have no commit, as when a step waits for `i + 1 == len(loader)`. (A loop "
-                "that drops them needs loader.end_epoch(), and one that carries them over set_epoch(epoch))"
-            )
-            raise LengthDiffers(batches, self._whole, danger)
+        if not self._was_asked or self._steps_at_end is False:
+            return
+        danger = (
+            "The last batches have no commit, as when a step waits for `i + 1 == len(loader)`. (A loop "
+            "that drops them needs loader.end_epoch(), and one that carries them over set_epoch(epoch))"
+        )
+        error = LengthDiffers(batches, self._whole, danger)
+        if self._may_go_by_whole() or (not self._reads_ahead and (self._steps_at_end or has_gone_on)):
+            self.note_word()
+            raise error
+        self._tail = self._tail or object()
+        _exit.owe(self._tail, str(error))
 
     def _may_go_by_whole(self, *, is_asking: bool = False) -> bool:
         return (self._knows_whole or is_asking) and not self._knows_pass and self._steps_at_end is not False
