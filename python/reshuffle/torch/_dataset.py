@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import EpochRepeated, Error, Progress, Slice, Worker
+from reshuffle import DividedTwice, EpochRepeated, Error, Progress, Slice, Worker
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
@@ -151,7 +151,11 @@ class Dataset(WorkerDataset[T]):
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        suspicion = self._checks.check_finished_epoch()
+        try:
+            suspicion = self._checks.check_finished_epoch()
+        except DividedTwice:
+            self._start_at(*self._current())  # ranks compare their reads by generation, so every call counts
+            raise
         late = self._latecomer(epoch, saved) if members is None else None
         if members is None and self._elastic:
             members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
