@@ -60,6 +60,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## Masters and launches
 
+- [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
 - [Electing through etcd](electing-through-etcd.md): standby masters
 - [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for
@@ -89,6 +90,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [The position is committed, and never inferred](the-position-is-committed.md), with [where each old test of loops went](the-tests-of-loops.md) and [a check of those tests](a-check-of-the-tests-of-loops.md)
 - [Loops whose calls could mean two things](loops-that-could-mean-two-things.md)
+- [Ranks in neighbouring epochs](ranks-in-neighbouring-epochs.md): `Stream`, `pack` and `bucket`
 - [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart
 - [A map-style dataset](a-map-style-dataset.md): ranks, tails and resuming
 - [Catching a second division, and a second pass](catching-a-second-division.md): mistakes that raise

@@ -12,6 +12,7 @@
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `advice` | how it stands, and what an operator can do |
+//! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
 mod advice;
@@ -23,6 +24,7 @@ mod logbook;
 mod motions;
 mod requests;
 mod roster;
+mod standby;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -40,6 +42,7 @@ pub use self::{
     config::{Expected, LinkFor, MasterConfig, difference},
     council::{Ledger, Sealer},
     logbook::{Logbook, Saved},
+    standby::Standby,
 };
 use self::{
     council::{Council, News},
@@ -68,8 +71,6 @@ pub struct Master {
     settings_to_found: Option<JobSpec>,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
-    /// When this process was last given `reshuffle init`.
-    init_given_at: Option<Time>,
     /// Some worker has it first in its `--master`.
     is_listed_first: bool,
     was_leading: bool,
@@ -103,7 +104,6 @@ impl Master {
             launch: LaunchNotes::default(),
             settings_to_found: None,
             proposed: None,
-            init_given_at: None,
             is_listed_first: false,
             was_leading: false,
             standing: Standing::default(),

@@ -38,7 +38,7 @@ struct Worker(client::Worker);
 
 /// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes, and
 /// their depths in the keys of training and validation samples)
-type Job = (String, u32, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
+type Job = (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
 
 #[pymethods]
 impl Worker {
@@ -137,7 +137,7 @@ impl Slice {
     }
 
     #[getter]
-    fn corpus_samples(&self) -> u32 {
+    fn corpus_samples(&self) -> u64 {
         self.0.corpus_samples()
     }
 
@@ -153,6 +153,10 @@ impl Slice {
 
     fn key(&self, py: Python, position: usize) -> PyResult<&[u8]> {
         blocking(py, None, |on_wait| self.0.key(position, on_wait))
+    }
+
+    fn size(&self, py: Python, position: usize) -> PyResult<usize> {
+        blocking(py, None, |on_wait| self.0.original_size(position, on_wait))
     }
 
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
