@@ -58,7 +58,7 @@ impl Job {
             spare: SPARE,
             sizes: SizeProfile::of(workers * slice_samples, |_| sample_bytes),
             corpus: corpus.digest(),
-            classes: Default::default(),
+            classes: Default::default(), grid: None,
         };
         let members = Membership::numbered(workers as usize)?;
         let mut scheme = reshuffle_plan::scheme(&spec, &members);

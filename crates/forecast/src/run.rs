@@ -36,7 +36,7 @@ pub fn steady_forecast(job: &Job) -> Result<Forecast, DiskTooSmall> {
     let (samples, settling) = (job.spec.sizes.samples(), settling_epochs(job));
     let epochs = match job.spec.scheme {
         SchemeKind::Uncoded | SchemeKind::Structured => (1_000_000 / samples).clamp(1, 12),
-        SchemeKind::Lookahead | SchemeKind::Ring => (12_000_000 / samples).clamp(4, 12),
+        SchemeKind::Lookahead | SchemeKind::Ring | SchemeKind::Grid => (12_000_000 / samples).clamp(4, 12),
     };
     // The epochs of such a job differ much within a cycle.
     Ok(sum_up(job, plan_epochs(job, settling + epochs.next_multiple_of(settling.max(1)))?, settling))

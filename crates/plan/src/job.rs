@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::SizeProfile;
+use crate::{SizeProfile, grid::GridSpec};
 
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct JobSpec {
     /// For trainers. They follow from the keys, but no worker sees all of those.
     #[serde(default)]
     pub classes: Classes,
+    /// Present if the job has readers. Its scheme is then `grid`, or `uncoded` with independent passes.
+    #[serde(default)]
+    pub grid: Option<GridSpec>,
 }
 
 /// The classes of a tree of files.
@@ -41,12 +44,24 @@ impl JobSpec {
 
     /// A job with seed 0 on no corpus in particular, for planning with no payload.
     pub fn of_sizes(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> Self {
-        Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: Default::default() }
+        Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: Default::default(), grid: None }
+    }
+
+    /// The same job with so many readers, and all else that goes with them left at its default.
+    pub fn with_readers(self, readers: u32) -> Self {
+        Self { grid: Some(GridSpec::new(readers, self.seed)), ..self }
+    }
+
+    /// What trainers read in an average epoch.
+    pub fn epoch_bytes(&self) -> u64 {
+        let Some(grid) = &self.grid else { return self.sizes.bytes() };
+        let sources = grid.sources_of(&self.sizes).into_iter();
+        sources.map(|(it, ids)| it.weight.times(self.sizes.estimate_range(ids))).fold(0, u64::saturating_add)
     }
 
     /// One worker's spare. The layouts and the budget that they must fit both go by this.
     pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
-        (self.spare * self.sizes.bytes() as f64 / f64::from(workers)) as u64
+        (self.spare * self.epoch_bytes() as f64 / f64::from(workers)) as u64
     }
 
     /// Hashes the spec. The number in the hash's context rises whenever a seed comes to mean other slices, so
@@ -55,14 +70,39 @@ impl JobSpec {
         let mut hasher = blake3::Hasher::new_derive_key("reshuffle job id 5");
         hasher.update(&self.corpus).update(&self.seed.to_le_bytes()).update(&self.spare.to_le_bytes());
         hasher.update(self.scheme.name().as_bytes());
-        let mut id = [0; 16];
-        hasher.finalize_xof().fill(&mut id);
-        JobId(id)
+        if let Some(grid) = &self.grid {
+            grid.hash_layout(&mut hasher);
+        }
+        JobId::of(&hasher)
+    }
+
+    /// What a trainer's checkpoint is tied to. Jobs that share their disks, and so their [`id`](Self::id), have
+    /// another if they read in another order.
+    pub fn order_id(&self) -> JobId {
+        let order = self.grid.as_ref().map(|grid| [grid.order_seed, grid.epoch_offset]);
+        let Some(order) = order.filter(|&order| order != [self.seed, 0]) else { return self.id() };
+        let mut hasher = blake3::Hasher::new_derive_key("reshuffle order id 1");
+        JobId::of(hasher.update(&self.id().0).update(order.map(u64::to_le_bytes).as_flattened()))
     }
 
     /// Whether a spec that came from a peer or a file is safe to plan with.
     pub fn is_valid(&self) -> bool {
-        (0.0..=Self::MAX_SPARE).contains(&self.spare) && self.sizes.is_valid()
+        (0.0..=Self::MAX_SPARE).contains(&self.spare) && self.sizes.is_valid() && self.suits_its_scheme()
+    }
+
+    fn suits_its_scheme(&self) -> bool {
+        match &self.grid {
+            Some(grid) => SchemeKind::WITH_READERS.contains(&self.scheme) && grid.check(&self.sizes).is_ok(),
+            None => self.scheme != SchemeKind::Grid,
+        }
+    }
+}
+
+impl JobId {
+    fn of(hasher: &blake3::Hasher) -> Self {
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        Self(id)
     }
 }
 
@@ -79,10 +119,13 @@ pub enum SchemeKind {
     Structured,
     Lookahead,
     Ring,
+    Grid,
 }
 
 impl SchemeKind {
+    /// All that a job with no readers may have.
     pub const ALL: [Self; 4] = [Self::Uncoded, Self::Structured, Self::Lookahead, Self::Ring];
+    pub const WITH_READERS: [Self; 2] = [Self::Uncoded, Self::Grid];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -90,6 +133,7 @@ impl SchemeKind {
             Self::Structured => "structured",
             Self::Lookahead => "lookahead",
             Self::Ring => "ring",
+            Self::Grid => "grid",
         }
     }
 }

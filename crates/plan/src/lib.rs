@@ -3,6 +3,7 @@
 
 mod bundle;
 mod disk_plan;
+pub mod grid;
 mod independent;
 mod job;
 mod label;
@@ -59,6 +60,7 @@ pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
         SchemeKind::Uncoded => Box::new(uncoded::Uncoded::new(spec, members)),
         SchemeKind::Lookahead => Box::new(lookahead::Lookahead::new(spec, members)),
         SchemeKind::Ring => Box::new(ring::RingScheme::new(spec, members)),
+        SchemeKind::Grid => unreachable!("no node takes a job with readers"),
     }
 }
 
@@ -70,7 +72,7 @@ pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
 /// In so many epochs the scheme sends every sample once.
 pub fn cycle_epochs(spec: &JobSpec, members: &Membership) -> u32 {
     match spec.scheme {
-        SchemeKind::Structured | SchemeKind::Uncoded => 1,
+        SchemeKind::Structured | SchemeKind::Uncoded | SchemeKind::Grid => 1,
         SchemeKind::Lookahead => lookahead::Lookahead::new(spec, members).longest_window(),
         SchemeKind::Ring => ring::RingScheme::longest_rotation(spec),
     }

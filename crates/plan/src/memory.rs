@@ -38,7 +38,7 @@ impl JobSpec {
         (1.0 + self.spare).min(match self.scheme {
             SchemeKind::Uncoded => 1.0,
             SchemeKind::Structured => workers.into(),
-            SchemeKind::Lookahead | SchemeKind::Ring => MOST_COPIES,
+            SchemeKind::Lookahead | SchemeKind::Ring | SchemeKind::Grid => MOST_COPIES,
         })
     }
 

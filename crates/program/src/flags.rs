@@ -153,7 +153,7 @@ impl JobFlags {
             spare: self.spare,
             sizes,
             corpus,
-            classes: manifest.classes(),
+            classes: manifest.classes(), grid: None,
         }
     }
 

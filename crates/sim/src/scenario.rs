@@ -237,7 +237,7 @@ impl Scenario {
                 spare: 2.0,
                 sizes,
                 corpus: digest,
-                classes: Default::default(),
+                classes: Default::default(), grid: None,
             },
             link: LinkSettings::default(),
             fabric: FabricFaults::default(),

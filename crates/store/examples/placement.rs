@@ -38,7 +38,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         spare: 2.0,
         corpus: [0; 32],
         sizes: profile,
-        classes: Default::default(),
+        classes: Default::default(), grid: None,
     };
     let members = Membership::numbered(WORKERS as usize).unwrap();
     let (mut scheme, disk) = (reshuffle_plan::scheme(&spec, &members), MemoryDisk::new());

@@ -45,7 +45,7 @@ fn main() {
         spare: 2.0,
         sizes,
         corpus: [200; 32],
-        classes: Default::default(),
+        classes: Default::default(), grid: None,
     };
     let members = Membership::numbered(1000).unwrap();
     let voters = Arc::new(

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use reshuffle_agreement::{BallotNumber, Generation, MasterId, RunId, Seal, Seat, Term};
-use reshuffle_plan::{JobSpec, Membership, Portion};
+use reshuffle_plan::{Classes, JobSpec, Membership, Portion, SchemeKind, SizeProfile};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -77,12 +77,29 @@ impl OldMasterRecord {
 
 #[derive(Serialize, Deserialize)]
 pub struct OldState {
-    spec: JobSpec,
+    spec: OldSpec,
     roster: OldRoster,
     pub release: Option<Release>,
     jump: Option<Portion>,
     #[serde(default)]
     is_filling: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldSpec {
+    seed: u64,
+    scheme: SchemeKind,
+    spare: f64,
+    sizes: SizeProfile,
+    corpus: [u8; 32],
+    #[serde(default)]
+    classes: Classes,
+}
+
+impl From<OldSpec> for JobSpec {
+    fn from(OldSpec { seed, scheme, spare, sizes, corpus, classes }: OldSpec) -> Self {
+        Self { seed, scheme, spare, sizes, corpus, classes, grid: None }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

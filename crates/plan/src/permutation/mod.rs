@@ -77,6 +77,19 @@ impl Permutation {
         Self { len, form: Form::Table(table) }
     }
 
+    /// As [`new`](Self::new) with the same length, but quicker.
+    pub fn with_key(&self, key: RandomKey) -> Self {
+        match self.form {
+            Form::Feistel(feistel) => Self { len: self.len, form: Form::Feistel(Feistel { key, ..feistel }) },
+            Form::Table(_) => Self::new(key, self.len),
+        }
+    }
+
+    /// How many values it permutes.
+    pub fn size(&self) -> u32 {
+        self.len
+    }
+
     pub fn forward(&self, value: u32) -> u32 {
         assert!(value < self.len);
         match &self.form {

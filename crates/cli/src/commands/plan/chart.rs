@@ -21,7 +21,7 @@ fn colour(scheme: SchemeKind) -> RGBColor {
         SchemeKind::Uncoded => palette::PURPLE,
         SchemeKind::Structured => palette::ORANGE,
         SchemeKind::Lookahead => palette::GREEN,
-        SchemeKind::Ring => palette::BLUE,
+        SchemeKind::Ring | SchemeKind::Grid => palette::BLUE,
     }
 }
 
@@ -30,7 +30,7 @@ fn pieces(scheme: SchemeKind) -> u32 {
     match scheme {
         SchemeKind::Uncoded => 1,
         SchemeKind::Structured => 4,
-        SchemeKind::Lookahead | SchemeKind::Ring => 16,
+        SchemeKind::Lookahead | SchemeKind::Ring | SchemeKind::Grid => 16,
     }
 }
 

@@ -227,7 +227,7 @@ impl Args {
                 spare: flags.spare,
                 sizes: corpus.profile.clone().without_validation(),
                 corpus: [0; 32],
-                classes: corpus.classes.clone(),
+                classes: corpus.classes.clone(), grid: None,
             },
             members: self.workers.clone(),
             sizes: &*corpus.sizes,

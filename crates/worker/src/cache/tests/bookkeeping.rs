@@ -88,7 +88,7 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
         spare: 1.0,
         corpus: [0; 32],
         sizes,
-        classes: Default::default(),
+        classes: Default::default(), grid: None,
     };
     let budget_bytes = 2 * spec.sizes.bytes() / u64::from(WORKERS);
     let most_bytes = budget_bytes + 128 * u64::from(2 * SLICE_SAMPLES) + (256 << 10);

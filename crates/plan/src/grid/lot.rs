@@ -1,0 +1,232 @@
+//! A lot: samples that joined together and have one weight, as rows, bands, and an endless list of passes.
+
+use std::{ops::Range, sync::Arc};
+
+use super::{Band, BandIx, Shape, Tick, Weight};
+use crate::{Permutation, RandomKey, SampleId};
+
+/// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
+const TICKS: u128 = 1 << 62;
+
+/// How a lot's places map to its ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrangement {
+    /// In order, so that a band is one range of sizes, and XORs pad little.
+    BySize,
+    /// By one permutation, so that a round, which reads few bands, is a fair draw from the lot.
+    Scattered,
+    /// By a fresh permutation in each pass.
+    Independent,
+}
+
+/// Bands of one shape that lie side by side.
+struct Run {
+    shape: &'static Shape,
+    first_row: u32,
+    first_band: u32,
+}
+
+/// Its first places, in the order of size, are *holes*, which fill it up to whole rows.
+pub struct Lot {
+    pub(super) key: RandomKey,
+    pub(super) readers: u32,
+    /// Any permutation of the readers, from which others are quick to make.
+    pub(super) of_readers: Permutation,
+    pub(super) first_band: BandIx,
+    of_places: Permutation,
+    content: Content,
+    runs: Vec<Run>,
+    bands: u32,
+}
+
+/// What a lot holds, and when it is read.
+#[derive(Clone, Debug)]
+pub struct Content {
+    /// Its place among the job's sources.
+    pub source: usize,
+    pub ids: Range<SampleId>,
+    pub weight: Weight,
+    /// The layout's epoch in which its first pass begins.
+    pub first_epoch: u64,
+    pub arrangement: Arrangement,
+}
+
+impl Content {
+    pub(super) fn rows(&self, readers: u32) -> u32 {
+        (self.ids.end - self.ids.start).div_ceil(readers.into()) as u32
+    }
+
+    pub(super) fn holes(&self, readers: u32) -> u32 {
+        self.rows(readers) * readers - (self.ids.end - self.ids.start) as u32
+    }
+
+    /// The ids at these places, if they are in the order of size.
+    pub(super) fn ids_at(&self, places: Range<u64>, readers: u32) -> Range<SampleId> {
+        let id = |place: u64| self.ids.start + place.saturating_sub(self.holes(readers).into());
+        id(places.start)..id(places.end)
+    }
+}
+
+/// What each purpose of a lot's key is told apart by.
+pub(super) enum Purpose {
+    Scatter = 0,
+    Pass = 1,
+    Band = 2,
+}
+
+impl Lot {
+    /// `shapes` has each with a number of bands, from the first row up.
+    pub(super) fn new(
+        seed: u64,
+        readers: u32,
+        content: Content,
+        first_band: BandIx,
+        shapes: impl Iterator<Item = (&'static Shape, u32)>,
+    ) -> Self {
+        let (mut runs, mut rows, mut bands) = (Vec::<Run>::new(), 0, 0);
+        for (shape, count) in shapes {
+            if runs.last().is_none_or(|last| last.shape.index() != shape.index()) {
+                runs.push(Run { shape, first_row: rows, first_band: bands });
+            }
+            (rows, bands) = (rows + count * shape.rows(), bands + count);
+        }
+        assert_eq!(rows, content.rows(readers));
+        let key = RandomKey::new(seed, "grid").with(content.ids.start);
+        let (of_readers, of_places) = (Permutation::new(key, readers), Permutation::new(key, rows * readers));
+        Self { key, readers, of_readers, first_band, of_places, content, runs, bands }
+    }
+
+    pub fn content(&self) -> &Content {
+        &self.content
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.content.rows(self.readers)
+    }
+
+    pub fn bands(&self) -> impl ExactSizeIterator<Item = Band<'_>> {
+        (0..self.bands).map(|number| self.band(number))
+    }
+
+    /// By its number within the lot.
+    pub(super) fn band(&self, number: u32) -> Band<'_> {
+        assert!(number < self.bands);
+        let run = &self.runs[self.runs.partition_point(|run| run.first_band <= number) - 1];
+        Band::new(self, run.shape, number, run.first_row + (number - run.first_band) * run.shape.rows())
+    }
+
+    /// The band that has this row of the lot.
+    pub(super) fn band_with(&self, row: u32) -> Band<'_> {
+        let run = &self.runs[self.runs.partition_point(|run| run.first_row <= row) - 1];
+        self.band(run.first_band + (row - run.first_row) / run.shape.rows())
+    }
+
+    /// `None` for a hole. Only an independent lot looks at the tick.
+    pub(super) fn sample_at(&self, tick: Tick, place: u32) -> Option<SampleId> {
+        let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
+        let from_the_end = self.of_places.size() - rank;
+        self.content.ids.end.checked_sub(from_the_end.into()).filter(|id| self.content.ids.contains(id))
+    }
+
+    pub(super) fn place_of(&self, tick: Tick, sample: SampleId) -> u32 {
+        let rank = self.of_places.size() - (self.content.ids.end - sample) as u32;
+        self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank))
+    }
+
+    fn scatter(&self, tick: Tick) -> Option<Permutation> {
+        let draw = match self.content.arrangement {
+            Arrangement::BySize => return None,
+            Arrangement::Scattered => 0,
+            Arrangement::Independent => tick,
+        };
+        Some(self.of_places.with_key(self.key.with(Purpose::Scatter as u64).with(draw)))
+    }
+
+    /// How many rows of the endless list have been read when a round of the layout's epoch begins.
+    fn rows_before(&self, epoch: u128, round: u32, rounds: u32) -> u128 {
+        let Some(epochs) = epoch.checked_sub(self.content.first_epoch.into()) else { return 0 };
+        let (one, rounds) = (u128::from(Weight::ONE.millionths()), u128::from(rounds));
+        let each_epoch = u128::from(self.content.weight.millionths()) * u128::from(self.rows());
+        let (whole, rest) = (epochs * each_epoch / one, epochs * each_epoch % one);
+        whole + (rest * rounds + u128::from(round) * each_epoch) / (one * rounds)
+    }
+
+    /// For each round of the layout's epoch, what it reads of each pass.
+    pub(super) fn read_in(&self, epoch: u128, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
+        let (rows, mut last) = (u128::from(self.rows()), None::<Arc<Pass>>);
+        let of_round = |round| {
+            let [mut from, end] = [round, round + 1].map(|round| self.rows_before(epoch, round, rounds));
+            let mut parts = Vec::new();
+            while from < end {
+                let (tick, first) = ((from / rows % TICKS) as Tick, from % rows);
+                let pass = last.take().filter(|it| it.tick == tick).unwrap_or_else(|| self.pass(tick).into());
+                let count = (end - from).min(rows - first);
+                parts.push((last.insert(pass).clone(), first as u32..(first + count) as u32));
+                from += count;
+            }
+            parts
+        };
+        (0..rounds).map(of_round).collect()
+    }
+
+    /// Each band's last tick before the layout's epoch, if it has had one.
+    pub(super) fn ticks_before(&self, epoch: u128) -> Vec<Option<Tick>> {
+        let (read, rows) = (self.rows_before(epoch, 0, 1), u128::from(self.rows()));
+        let tick = (read / rows % TICKS) as Tick;
+        let mut ticks = vec![tick.checked_sub(1); self.bands as usize];
+        for (band, _) in self.pass(tick).bands(0..(read % rows) as u32) {
+            ticks[(band.index() - self.first_band) as usize] = Some(tick);
+        }
+        ticks
+    }
+
+    fn pass(&self, tick: Tick) -> Pass<'_> {
+        let mut turns = Vec::new();
+        if self.content.arrangement == Arrangement::Scattered {
+            let (mut bands, mut first_row) = (Vec::from_iter(0..self.bands), 0);
+            self.key.with(Purpose::Pass as u64).with(tick).shuffle(&mut bands);
+            for band in bands {
+                turns.push(Turn { first_row, band });
+                first_row += self.band(band).shape().rows();
+            }
+        }
+        Pass { lot: self, tick, turns }
+    }
+}
+
+/// Every row of a lot once, band after band.
+pub(super) struct Pass<'a> {
+    lot: &'a Lot,
+    pub tick: Tick,
+    /// A fresh order of the bands. Empty where the order makes no difference, and they keep the lot's.
+    turns: Vec<Turn>,
+}
+
+struct Turn {
+    /// Within the pass.
+    first_row: u32,
+    band: u32,
+}
+
+impl<'a> Pass<'a> {
+    /// The band that has this row of the pass, and the row's number there.
+    pub fn row(&self, row: u32) -> (Band<'a>, u32) {
+        match self.turns[..self.turns.partition_point(|turn| turn.first_row <= row)].last() {
+            Some(turn) => (self.lot.band(turn.band), row - turn.first_row),
+            None => {
+                let band = self.lot.band_with(row);
+                (band, row - band.first_row())
+            }
+        }
+    }
+
+    /// These rows of the pass, as the rows of one band after another.
+    pub fn bands(&self, mut rows: Range<u32>) -> impl Iterator<Item = (Band<'a>, Range<u32>)> {
+        std::iter::from_fn(move || {
+            let (band, first) = self.row(rows.clone().next()?);
+            let count = (rows.end - rows.start).min(band.shape().rows() - first);
+            rows.start += count;
+            Some((band, first..first + count))
+        })
+    }
+}

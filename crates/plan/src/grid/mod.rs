@@ -1,0 +1,167 @@
+//! The planner of jobs that have readers. Any answer takes a few keyed permutations, whatever the epoch.
+//!
+//! | word | meaning | module |
+//! |---|---|---|
+//! | reader | one of V virtual ranks, which are dealt to the workers whole | `dealing` |
+//! | row | V samples. Whenever it is read, each reader gets one of them | |
+//! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
+//! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
+//! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
+//! | step | the next sample of every reader | `order` |
+
+mod band;
+mod choice;
+mod dealing;
+mod lot;
+mod order;
+mod seat;
+mod shape;
+mod spec;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use self::choice::{Copies, Reading, Rows, share_disk};
+pub use self::{
+    band::{Band, Braids},
+    dealing::Dealing,
+    lot::{Arrangement, Content, Lot},
+    order::{Drawn, Order},
+    seat::{Event, Seat, Time, at},
+    shape::{DiskUse, Phase, Role, Shape, role_of},
+    spec::{BadWeight, GridError, GridSpec, Source, Weight},
+};
+use crate::{Epoch, JobSpec, RandomKey, SampleId, SchemeKind, SizeProfile};
+
+pub type Reader = u32;
+pub type Step = u32;
+/// Counts the bands of all lots.
+pub type BandIx = u32;
+/// How often a band has been read before, and so the number of a pass over its lot. Always below 2^62.
+pub type Tick = u64;
+
+pub struct Grid {
+    readers: u32,
+    rounds: u32,
+    order_key: RandomKey,
+    epoch_offset: Epoch,
+    sizes: SizeProfile,
+    lots: Vec<Lot>,
+}
+
+/// Rows of one band that a round reads. The band ticks when its row 0 is due.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub round: u32,
+    pub band: BandIx,
+    pub tick: Tick,
+    pub rows: Range<u32>,
+}
+
+impl Grid {
+    /// The job must have readers, and be [valid](JobSpec::is_valid).
+    pub fn new(spec: &JobSpec) -> Self {
+        let settings = spec.grid.as_ref().expect("the job has readers");
+        let &GridSpec { readers, rounds, order_seed, epoch_offset, .. } = settings;
+        let (order_key, sizes) = (RandomKey::new(order_seed, "grid order"), spec.sizes.uncompressed());
+        let mut grid =
+            Self { readers, rounds, order_key, epoch_offset, sizes: spec.sizes.clone(), lots: Vec::new() };
+        // Sources share the disk only with those that joined with them, or growth would change old slices.
+        let (sources, mut copies) = (settings.sources_of(&sizes), Vec::new());
+        for joined in sources.chunk_by(|(one, _), (other, _)| one.added_at.or(other.added_at).is_none()) {
+            let weighed = joined.iter().map(|(it, ids)| (sizes.estimate_range(ids.clone()), it.weight));
+            copies.extend(share_disk(&Vec::from_iter(weighed), rounds, spec.spare));
+        }
+        for (source, (Source { weight, added_at, .. }, ids)) in sources.into_iter().enumerate() {
+            let arrangement = match Reading::new(weight, rounds).cuts_passes {
+                _ if spec.scheme == SchemeKind::Uncoded => Arrangement::Independent,
+                true => Arrangement::Scattered,
+                false => Arrangement::BySize,
+            };
+            for ids in spec::cut_into_lots(ids) {
+                let content = Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
+                grid.add_lot(spec.seed, content, &sizes, copies[source]);
+            }
+        }
+        grid
+    }
+
+    fn add_lot(&mut self, seed: u64, content: Content, uncompressed: &SizeProfile, copies: Copies) {
+        let (readers, count) = (self.readers, content.rows(self.readers));
+        let shapes = if content.arrangement == Arrangement::Independent {
+            vec![(&Shape::all()[0], count)]
+        } else {
+            let bytes = &|places| uncompressed.estimate_range(content.ids_at(places, readers));
+            Rows { count, readers, bytes }.choose_shapes(Reading::new(content.weight, self.rounds), copies)
+        };
+        self.lots.push(Lot::new(seed, readers, content, self.band_count(), shapes.into_iter().rev()));
+    }
+
+    pub fn readers(&self) -> u32 {
+        self.readers
+    }
+
+    pub fn lots(&self) -> &[Lot] {
+        &self.lots
+    }
+
+    pub fn band_count(&self) -> u32 {
+        self.lots.last().map_or(0, |lot| lot.first_band + lot.bands().len() as u32)
+    }
+
+    pub fn bands(&self) -> impl Iterator<Item = Band<'_>> {
+        self.lots.iter().flat_map(Lot::bands)
+    }
+
+    pub fn band(&self, index: BandIx) -> Band<'_> {
+        let lot = &self.lots[self.lots.partition_point(|lot| lot.first_band <= index) - 1];
+        lot.band(index - lot.first_band)
+    }
+
+    /// About how much the band's samples weigh, as they are stored.
+    pub fn bytes_of(&self, band: Band) -> u64 {
+        let (content, places) = (band.lot().content(), band.places());
+        if content.arrangement == Arrangement::BySize {
+            let ids = content.ids_at(places.start.into()..places.end.into(), self.readers);
+            return self.sizes.estimate_range(ids);
+        }
+        let lot_bytes = u128::from(self.sizes.estimate_range(content.ids.clone()));
+        (lot_bytes * u128::from(band.shape().rows()) / u128::from(band.lot().rows())) as u64
+    }
+
+    pub fn order(&self, epoch: Epoch) -> Order<'_> {
+        Order::new(self, self.layout_epoch(epoch))
+    }
+
+    /// All that the epoch reads, by round, then lot, then tick.
+    pub fn stretches(&self, epoch: Epoch) -> Vec<Stretch> {
+        let mut stretches = Vec::new();
+        for lot in &self.lots {
+            for (round, parts) in (0..).zip(lot.read_in(self.layout_epoch(epoch), self.rounds)) {
+                for (pass, rows) in parts {
+                    let stretch = |(band, rows): (Band, _)| Stretch { round, band: band.index(), tick: pass.tick, rows };
+                    stretches.extend(pass.bands(rows).map(stretch));
+                }
+            }
+        }
+        stretches.sort_by_key(|stretch| stretch.round);
+        stretches
+    }
+
+    /// For each band, its last tick before the epoch, if it has had one.
+    pub fn ticks_before(&self, epoch: Epoch) -> Vec<Option<Tick>> {
+        self.lots.iter().flat_map(|lot| lot.ticks_before(self.layout_epoch(epoch))).collect()
+    }
+
+    /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.
+    pub fn reader_of(&self, sample: SampleId, tick: Tick) -> Option<Reader> {
+        let lot = self.lots.get(self.lots.partition_point(|lot| lot.content().ids.end <= sample))?;
+        let place = lot.place_of(tick, sample);
+        Some(lot.band_with(place / self.readers).reader_at(tick, place))
+    }
+
+    fn layout_epoch(&self, epoch: Epoch) -> u128 {
+        u128::from(epoch) + u128::from(self.epoch_offset)
+    }
+}

@@ -1,0 +1,178 @@
+//! The constants of a job that has readers.
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, SampleId, SizeProfile};
+
+/// A source with more is cut into equal lots, so that a place within a lot has 32 bits.
+const MAX_LOT_SAMPLES: u64 = 1 << 26;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GridSpec {
+    /// Of the shapes and of all arithmetic that decides slices.
+    pub version: u32,
+    pub readers: u32,
+    /// Each epoch is delivered in so many parts.
+    pub rounds: u32,
+    /// Fixes the reading order, and so the global batches. It has no say in the slices.
+    pub order_seed: u64,
+    /// Epoch t has the slices of the layout's epoch `epoch_offset + t`.
+    pub epoch_offset: Epoch,
+    /// In the order of their ids. Empty if the corpus is one source that is read once an epoch.
+    pub sources: Vec<Source>,
+}
+
+/// Consecutive ids, in rising order of size, that have one weight.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub name: String,
+    pub samples: u64,
+    pub weight: Weight,
+    /// The layout's epoch from which it is read, if it was added to a running job.
+    pub added_at: Option<Epoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GridError {
+    #[error("this job has version {0} of the grid; install the version of reshuffle that began it")]
+    Version(u32),
+    #[error("a job has from 1 to {} readers", GridSpec::MAX_READERS)]
+    Readers,
+    #[error("an epoch has from 1 to {} rounds", GridSpec::MAX_ROUNDS)]
+    Rounds,
+    #[error("{0} samples are more than the 16 billion that a job can have; pack several into each sample")]
+    TooManySamples(u64),
+    #[error("each reader would read over {} samples an epoch; give at least --readers {least}", GridSpec::MAX_STEPS)]
+    TooFewReaders { least: u64 },
+    #[error("some epochs would have no sample at all; raise --repeat, or give fewer --readers")]
+    EmptyEpochs,
+    #[error("the sources do not add up to the corpus")]
+    Sources,
+    #[error("each worker needs a reader, and --readers {readers} is fewer than {workers} workers")]
+    TooManyWorkers { readers: u32, workers: u32 },
+}
+
+impl GridSpec {
+    pub const VERSION: u32 = 1;
+    pub const MAX_READERS: u32 = 1 << 20;
+    pub const MAX_ROUNDS: u32 = 1024;
+    pub const MAX_SOURCES: usize = 1024;
+    pub const MAX_SAMPLES: u64 = 16_000_000_000;
+    /// Bounds the tables of bands and steps.
+    pub const MAX_STEPS: u64 = 1 << 27;
+
+    /// The corpus as one source, in whole slices.
+    pub fn new(readers: u32, order_seed: u64) -> Self {
+        Self { version: Self::VERSION, readers, rounds: 1, order_seed, epoch_offset: 0, sources: Vec::new() }
+    }
+
+    /// Fails unless it is safe to plan with.
+    pub fn check(&self, sizes: &SizeProfile) -> Result<(), GridError> {
+        let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
+        require(self.version == Self::VERSION, GridError::Version(self.version))?;
+        require((1..=Self::MAX_READERS).contains(&self.readers), GridError::Readers)?;
+        require((1..=Self::MAX_ROUNDS).contains(&self.rounds), GridError::Rounds)?;
+        require(sizes.samples() <= Self::MAX_SAMPLES, GridError::TooManySamples(sizes.samples()))?;
+        let (sources, readers) = (self.sources_of(sizes), u64::from(self.readers));
+        let total = |count: &dyn Fn(&Source) -> u64| sources.iter().map(|(it, _)| count(it)).sum::<u64>();
+        let is_sound = sources.len() <= Self::MAX_SOURCES
+            && sources.iter().all(|(it, _)| (1..=sizes.samples()).contains(&it.samples))
+            && total(&|it| it.samples) == sizes.samples();
+        require(is_sound, GridError::Sources)?;
+        let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
+        require(readers >= least, GridError::TooFewReaders { least })?;
+        let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {
+            let has_a_row = |lot: Range<_>| source.weight.times(u64::div_ceil(lot.end - lot.start, readers)) > 0;
+            source.added_at.is_none() && cut_into_lots(ids.clone()).any(has_a_row)
+        };
+        require(sources.iter().any(is_always_read), GridError::EmptyEpochs)
+    }
+
+    pub fn check_workers(&self, workers: u32) -> Result<(), GridError> {
+        let readers = self.readers;
+        if workers <= readers { Ok(()) } else { Err(GridError::TooManyWorkers { readers, workers }) }
+    }
+
+    /// Each source with its ids. There is at least one.
+    pub fn sources_of(&self, sizes: &SizeProfile) -> Vec<(Source, Range<SampleId>)> {
+        let whole =
+            Source { name: String::new(), samples: sizes.samples(), weight: Weight::ONE, added_at: None };
+        let (sources, mut end) = (if self.sources.is_empty() { vec![whole] } else { self.sources.clone() }, 0);
+        let with_ids = |source: Source| {
+            let first = end;
+            end = source.samples.saturating_add(first);
+            (source, first..end)
+        };
+        sources.into_iter().map(with_ids).collect()
+    }
+
+    /// Adds all that decides what lies on the disks of a job that has just begun.
+    pub(crate) fn hash_layout(&self, hasher: &mut blake3::Hasher) {
+        for number in [self.version, self.readers, self.rounds] {
+            hasher.update(&number.to_le_bytes());
+        }
+        for source in self.sources.iter().filter(|it| it.added_at.is_none()) {
+            hasher.update(&source.samples.to_le_bytes()).update(&source.weight.0.to_le_bytes());
+        }
+    }
+}
+
+/// The ids of a source's lots. Only the number of its samples has a say.
+pub(super) fn cut_into_lots(ids: Range<SampleId>) -> impl Iterator<Item = Range<SampleId>> {
+    let samples = ids.end - ids.start;
+    let lots = samples.div_ceil(MAX_LOT_SAMPLES);
+    let edge = move |lot| ids.start + samples * lot / lots;
+    (0..lots).map(move |lot| edge(lot)..edge(lot + 1))
+}
+
+/// How often a source is read in an epoch, in millionths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct Weight(u32);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a weight is a number above 0 and up to 100, with at most six decimals, such as 0.3 or 2.5")]
+pub struct BadWeight;
+
+impl Weight {
+    pub const ONE: Self = Self(1_000_000);
+
+    pub fn millionths(self) -> u32 {
+        self.0
+    }
+
+    /// Rounds down.
+    pub fn times(self, count: u64) -> u64 {
+        (u128::from(count) * u128::from(self.0) / u128::from(Self::ONE.0)).try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn as_f64(self) -> f64 {
+        f64::from(self.0) / f64::from(Self::ONE.0)
+    }
+}
+
+impl TryFrom<u32> for Weight {
+    type Error = BadWeight;
+
+    fn try_from(millionths: u32) -> Result<Self, BadWeight> {
+        (1..=100 * Self::ONE.0).contains(&millionths).then_some(Self(millionths)).ok_or(BadWeight)
+    }
+}
+
+impl FromStr for Weight {
+    type Err = BadWeight;
+
+    fn from_str(text: &str) -> Result<Self, BadWeight> {
+        let number: f64 = text.parse().map_err(|_| BadWeight)?;
+        let weight = Self::try_from((number * f64::from(Self::ONE.0)).round() as u32)?;
+        if weight.as_f64() == number { Ok(weight) } else { Err(BadWeight) }
+    }
+}
+
+impl fmt::Display for Weight {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_f64().fmt(f)
+    }
+}

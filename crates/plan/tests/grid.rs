@@ -1,0 +1,198 @@
+//! The grid's planner, from outside: what it promises of every job, and the vectors that pin its slices.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshuffle_plan::{
+    JobSpec, Membership, SchemeKind, SizeProfile,
+    grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
+};
+
+/// Sources of so many samples and such a weight, whose sizes spread over a factor of about four.
+fn job(readers: u32, rounds: u32, spare: f64, sources: &[(u64, &str)]) -> JobSpec {
+    let source = |&(samples, weight): &(u64, &str)| Source {
+        name: weight.into(),
+        samples,
+        weight: weight.parse().unwrap(),
+        added_at: None,
+    };
+    let samples = sources.iter().map(|&(samples, _)| samples).sum();
+    let sizes = SizeProfile::of(samples, |id| 1000 + 3000 * id / samples);
+    let grid = GridSpec { rounds, sources: sources.iter().map(source).collect(), ..GridSpec::new(readers, 0) };
+    JobSpec { grid: Some(grid), ..JobSpec::of_sizes(SchemeKind::Grid, spare, sizes) }
+}
+
+fn even_job(readers: u32, rows: u64, spare: f64) -> JobSpec {
+    let sizes = SizeProfile::of_rising(rows * u64::from(readers), |_| 1000);
+    JobSpec::of_sizes(SchemeKind::Grid, spare, sizes).with_readers(readers)
+}
+
+fn changed(spec: &JobSpec, change: impl FnOnce(&mut GridSpec)) -> JobSpec {
+    let mut spec = spec.clone();
+    change(spec.grid.as_mut().unwrap());
+    spec
+}
+
+fn epoch(grid: &Grid, epoch: u64) -> Vec<Drawn> {
+    grid.order(epoch).slice(&Vec::from_iter(0..grid.readers()), 0).collect()
+}
+
+const MIXTURE: [(u64, &str); 3] = [(6000, "0.3"), (3000, "1"), (1000, "2.5")];
+
+#[test]
+fn every_epoch_has_each_sample_once_and_knows_its_reader() {
+    for (readers, samples) in [(1, 1), (7, 3), (1, 200), (16, 1600), (24, 3001)] {
+        for (rounds, spare) in [(1, 0.0), (1, 2.0), (1, 5.0), (8, 0.25), (3, 2.0), (1, JobSpec::MAX_SPARE)] {
+            for scheme in SchemeKind::WITH_READERS {
+                let spec = JobSpec { scheme, ..job(readers, rounds, spare, &[(samples, "1")]) };
+                assert!(spec.is_valid());
+                let grid = Grid::new(&spec);
+                for number in [0, 1, 1_000_000_000_000, 1 << 63, u64::MAX] {
+                    let mut read = epoch(&grid, number);
+                    assert!(read.iter().all(|it| grid.reader_of(it.sample, it.tick) == Some(it.reader)));
+                    read.sort_by_key(|it| it.sample);
+                    assert!(read.iter().map(|it| it.sample).eq(0..samples), "{spec:?}");
+                    assert_eq!(u64::from(grid.order(number).steps()), samples.div_ceil(readers.into()));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn any_spare_buys_its_gain_within_its_disk() {
+    let jobs = [(0.0, 1.0), (0.25, 2.53), (0.5, 2.98), (1.0, 4.24), (2.0, 6.92), (3.0, 9.29), (5.0, 13.1)];
+    let short = [(240, 2.0, 6.8), (120, 2.0, 6.6), (30, 2.0, 5.3), (3, 2.0, 2.3), (250_000, 2.0, 6.96)];
+    for (rows, spare, least_gain) in jobs.map(|(spare, gain)| (1172, spare, gain)).into_iter().chain(short) {
+        let grid = Grid::new(&even_job(4, rows, spare));
+        let total = |count: fn(&Shape) -> u32| grid.bands().map(|it| f64::from(count(it.shape()))).sum::<f64>();
+        let gain = rows as f64 / total(|shape| shape.packets().len() as u32);
+        assert!(gain >= least_gain, "{rows} rows, spare {spare}: {gain}");
+        assert!(total(|shape| shape.disk().full) <= (1.0 + spare) * rows as f64);
+    }
+}
+
+#[test]
+fn a_mixture_draws_without_replacement_and_in_proportion_in_every_stretch() {
+    for rounds in [1, 4] {
+        let (grid, mut uses) = (Grid::new(&job(10, rounds, 2.0, &MIXTURE)), vec![0.0; 10_000]);
+        let source = |sample| usize::from(sample >= 6000) + usize::from(sample >= 9000);
+        for number in 0..12 {
+            let read = epoch(&grid, number);
+            assert_eq!(BTreeSet::from_iter(read.iter().map(|it| (it.sample, it.tick))).len(), read.len());
+            read.iter().for_each(|it| uses[it.sample as usize] += 1.0);
+            let due = |sample| [0.3, 1.0, 2.5][source(sample)] * (number + 1) as f64;
+            assert!((0..).zip(&uses).all(|(sample, uses)| f64::abs(uses - due(sample)) < 1.0));
+            for (wanted, share) in [18.0 / 73.0, 30.0 / 73.0, 25.0 / 73.0].into_iter().enumerate() {
+                let excess = |it: &Drawn| f64::from(u8::from(source(it.sample) == wanted)) - share;
+                assert!(read.chunks(10).all(|step| step.iter().map(excess).sum::<f64>().abs() < 1.5));
+                let of_one_reader = Vec::from_iter(read.iter().filter(|it| it.reader == 3).map(excess));
+                assert!(of_one_reader.windows(50).all(|stretch| stretch.iter().sum::<f64>().abs() < 2.5));
+            }
+        }
+    }
+}
+
+#[test]
+fn stretches_list_what_is_read_and_each_band_ticks_once_a_pass() {
+    let grid = Grid::new(&job(10, 3, 2.0, &MIXTURE));
+    let mut clocks = vec![None; grid.band_count() as usize];
+    for number in 0..9 {
+        assert_eq!(grid.ticks_before(number), clocks);
+        let (rounds, mut rows) = (Vec::from_iter(grid.order(number).rounds()), BTreeMap::new());
+        for it in grid.stretches(number) {
+            let before = clocks[it.band as usize].replace(it.tick);
+            assert_eq!(before, it.tick.checked_sub((it.rows.start == 0).into()));
+            rows.extend(it.rows.map(|row| ((it.band, it.tick, row), &rounds[it.round as usize])));
+        }
+        let read = epoch(&grid, number);
+        assert_eq!(rows.len() * 10, read.len());
+        assert!(read.iter().all(|it| rows[&(it.band, it.tick, it.row)].contains(&it.step)));
+    }
+}
+
+#[test]
+fn a_second_job_has_the_first_ones_later_slices_and_other_batches() {
+    let first = job(40, 1, 2.0, &[(4000, "1")]);
+    let second = changed(&first, |grid| (grid.order_seed, grid.epoch_offset) = (1, 5));
+    assert!(first.id() == second.id() && first.id() == first.order_id() && first.id() != second.order_id());
+    let [mut one, mut other] = [epoch(&Grid::new(&first), 7), epoch(&Grid::new(&second), 2)];
+    for read in [&mut one, &mut other] {
+        read.sort_by_key(|it| it.sample);
+    }
+    assert!(one.iter().zip(&other).all(|(one, other)| one.reader == other.reader));
+    assert!(one.iter().zip(&other).filter(|(one, other)| one.step == other.step).count() < 80);
+}
+
+#[test]
+fn an_added_source_changes_no_earlier_epoch_and_no_other_samples_reader() {
+    let with_sizes = |spec: JobSpec| JobSpec { sizes: SizeProfile::of(spec.sizes.samples(), |_| 9), ..spec };
+    let before = with_sizes(job(10, 1, 2.0, &MIXTURE[..2]));
+    let after = with_sizes(changed(&job(10, 1, 2.0, &MIXTURE), |grid| grid.sources[2].added_at = Some(3)));
+    assert_eq!(before.id(), after.id());
+    let [before, after] = [before, after].map(|spec| Grid::new(&spec));
+    assert_eq!(epoch(&before, 2), epoch(&after, 2));
+    let readers = |grid| BTreeSet::from_iter(epoch(grid, 3).into_iter().map(|it| (it.sample, it.tick, it.reader)));
+    assert!(readers(&before).is_subset(&readers(&after)));
+    assert_eq!(readers(&after).len(), readers(&before).len() + 2500);
+}
+
+#[test]
+fn sixteen_billion_samples_are_cut_into_lots_and_more_are_refused() {
+    let spec = changed(&even_job(8000, 2_000_000, 2.0), |grid| grid.rounds = 2);
+    let grid = Grid::new(&spec);
+    assert!(spec.is_valid() && grid.lots().len() == 239);
+    let some = Vec::from_iter(grid.order(100).slice(&[7999], 1_999_000));
+    assert!(some.iter().all(|it| grid.reader_of(it.sample, it.tick) == Some(7999)));
+    assert!(some.iter().any(|it| it.sample > 15_900_000_000));
+    let check = |spec: JobSpec| spec.grid.unwrap().check(&spec.sizes);
+    assert_eq!(check(even_job(8000, 2_000_001, 2.0)), Err(GridError::TooManySamples(16_000_008_000)));
+    assert_eq!(check(even_job(1, 1 << 30, 2.0)), Err(GridError::TooFewReaders { least: 8 }));
+    assert_eq!(check(job(10, 1, 2.0, &[(30, "0.3")])), Err(GridError::EmptyEpochs));
+}
+
+#[test]
+fn weights_are_exact_decimals() {
+    for text in ["0.3", "1", "2.5", "0.000001", "100"] {
+        assert_eq!(text.parse::<Weight>().unwrap().to_string(), text);
+    }
+    for text in ["", "0", "-1", "nan", "inf", "101", "0.3333333", "1/3"] {
+        assert!(text.parse::<Weight>().is_err(), "{text}");
+    }
+}
+
+/// If this fails, jobs that have begun would get other slices. Such a change needs a new `GridSpec::VERSION`.
+#[test]
+fn slices_never_change() {
+    let digest = |spec: JobSpec| {
+        let (grid, mut hasher) = (Grid::new(&spec), blake3::Hasher::new());
+        let dealing = Dealing::new(&spec, &Membership::numbered(5).unwrap());
+        hasher.update(&spec.order_id().0);
+        for number in [0, 1, 1_000_000_000_000] {
+            for drawn in grid.order(number).slice(dealing.readers(2), 0).take(5000) {
+                hasher.update(&drawn.sample.to_le_bytes()).update(&drawn.step.to_le_bytes());
+            }
+        }
+        hasher.finalize().to_hex()[..8].to_owned()
+    };
+    let whole = [0.0, 0.25, 0.6, 1.0, 1.5, 2.0, 2.5, 3.0, 5.0, 9.0].map(|spare| job(24, 1, spare, &[(20_011, "1")]));
+    let others = [
+        job(300, 8, 2.0, &[(90_001, "1")]),
+        job(10, 1, 2.0, &MIXTURE),
+        JobSpec { seed: 9, scheme: SchemeKind::Uncoded, ..job(10, 2, 2.0, &MIXTURE) },
+        changed(&job(10, 1, 2.0, &MIXTURE), |grid| (grid.order_seed, grid.epoch_offset) = (1, 5)),
+        changed(&job(10, 1, 2.0, &MIXTURE), |grid| grid.sources[2].added_at = Some(1)),
+        even_job(240, 1_000_000, 2.0),
+    ];
+    let digests = Vec::from_iter(whole.into_iter().chain(others).map(digest)).join(" ");
+    assert_eq!(digests, "PINNED");
+}
+
+#[test]
+fn the_shapes_store_what_they_always_have() {
+    let disk = |shape: &Shape| format!("{} {} {}", shape.name(), shape.disk().full, shape.disk().idle);
+    assert_eq!(
+        Vec::from_iter(Shape::all()[23..].iter().map(disk)).join(", "),
+        "plain24 300 276, ring3 9 6, ring6 33 27, ring8 88 72, braid2.5 6 5, braid4 22 17, braid5 23 19, \
+         braid6.5 73 61, braid7.2 110 96, braid8 108 94, braid10 126 110, braid12 125 115, braid19 309 293"
+    );
+}
