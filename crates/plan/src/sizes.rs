@@ -55,6 +55,28 @@ impl SizeProfile {
         Self::of_runs(runs)
     }
 
+    /// As [`of`](Self::of), in a time that does not grow with the samples. A long run's bytes are estimated.
+    pub fn of_rising(samples: u64, size: impl Fn(SampleId) -> u64) -> Self {
+        const PROBES: u64 = 4096;
+        let (mut runs, mut before) = (Vec::new(), Run::default());
+        while before.end < samples {
+            let (smallest, mut last) = (size(before.end), before.end);
+            for stride in (0..u64::BITS - 1).rev().map(|bit| 1 << bit) {
+                if stride < samples - last && size(last + stride) <= smallest + smallest / 16 {
+                    last += stride;
+                }
+            }
+            let count = last + 1 - before.end;
+            let probes = count.min(PROBES);
+            let probe = |probe| u128::from(size(before.end + (2 * probe + 1) * count / (2 * probes)));
+            let bytes = (0..probes).map(probe).sum::<u128>() * u128::from(count) / u128::from(probes);
+            let bytes_to_end = before.bytes_to_end + bytes as u64;
+            before = Run { end: last + 1, bytes_to_end, smallest, largest: size(last) };
+            runs.push(before);
+        }
+        Self::of_runs(runs)
+    }
+
     fn of_runs(runs: Vec<Run>) -> Self {
         Self { runs, uncompressed: Vec::new(), validation: Vec::new() }
     }

@@ -111,11 +111,11 @@ fn stretches_list_what_is_read_and_each_band_ticks_once_a_pass() {
 }
 
 #[test]
-fn a_second_job_has_the_first_ones_later_slices_and_other_batches() {
+fn a_second_job_has_the_first_ones_slices_and_other_batches() {
     let first = job(40, 1, 2.0, &[(4000, "1")]);
     let second = changed(&first, |grid| (grid.order_seed, grid.epoch_offset) = (1, 5));
     assert!(first.id() == second.id() && first.id() == first.order_id() && first.id() != second.order_id());
-    let [mut one, mut other] = [epoch(&Grid::new(&first), 7), epoch(&Grid::new(&second), 2)];
+    let [mut one, mut other] = [epoch(&Grid::new(&first), 7), epoch(&Grid::new(&second), 7)];
     for read in [&mut one, &mut other] {
         read.sort_by_key(|it| it.sample);
     }

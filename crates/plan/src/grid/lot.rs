@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{Band, BandIx, Shape, Tick, Weight};
-use crate::{Permutation, RandomKey, SampleId};
+use crate::{Epoch, Permutation, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
 const TICKS: u128 = 1 << 62;
@@ -46,8 +46,8 @@ pub struct Content {
     pub source: usize,
     pub ids: Range<SampleId>,
     pub weight: Weight,
-    /// The layout's epoch in which its first pass begins.
-    pub first_epoch: u64,
+    /// The epoch in which its first pass begins.
+    pub first_epoch: Epoch,
     pub arrangement: Arrangement,
 }
 
@@ -142,17 +142,17 @@ impl Lot {
         Some(self.of_places.with_key(self.key.with(Purpose::Scatter as u64).with(draw)))
     }
 
-    /// How many rows of the endless list have been read when a round of the layout's epoch begins.
-    fn rows_before(&self, epoch: u128, round: u32, rounds: u32) -> u128 {
-        let Some(epochs) = epoch.checked_sub(self.content.first_epoch.into()) else { return 0 };
+    /// How many rows of the endless list have been read when a round of the epoch begins.
+    fn rows_before(&self, epoch: Epoch, round: u32, rounds: u32) -> u128 {
+        let Some(epochs) = epoch.checked_sub(self.content.first_epoch).map(u128::from) else { return 0 };
         let (one, rounds) = (u128::from(Weight::ONE.millionths()), u128::from(rounds));
         let each_epoch = u128::from(self.content.weight.millionths()) * u128::from(self.rows());
         let (whole, rest) = (epochs * each_epoch / one, epochs * each_epoch % one);
         whole + (rest * rounds + u128::from(round) * each_epoch) / (one * rounds)
     }
 
-    /// For each round of the layout's epoch, what it reads of each pass.
-    pub(super) fn read_in(&self, epoch: u128, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
+    /// For each round of the epoch, what it reads of each pass.
+    pub(super) fn read_in(&self, epoch: Epoch, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
         let (rows, mut last) = (u128::from(self.rows()), None::<Arc<Pass>>);
         let of_round = |round| {
             let [mut from, end] = [round, round + 1].map(|round| self.rows_before(epoch, round, rounds));
@@ -169,8 +169,8 @@ impl Lot {
         (0..rounds).map(of_round).collect()
     }
 
-    /// Each band's last tick before the layout's epoch, if it has had one.
-    pub(super) fn ticks_before(&self, epoch: u128) -> Vec<Option<Tick>> {
+    /// Each band's last tick before the epoch, if it has had one.
+    pub(super) fn ticks_before(&self, epoch: Epoch) -> Vec<Option<Tick>> {
         let (read, rows) = (self.rows_before(epoch, 0, 1), u128::from(self.rows()));
         let tick = (read / rows % TICKS) as Tick;
         let mut ticks = vec![tick.checked_sub(1); self.bands as usize];

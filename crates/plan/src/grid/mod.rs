@@ -45,7 +45,6 @@ pub struct Grid {
     readers: u32,
     rounds: u32,
     order_key: RandomKey,
-    epoch_offset: Epoch,
     sizes: SizeProfile,
     lots: Vec<Lot>,
 }
@@ -63,10 +62,10 @@ impl Grid {
     /// The job must have readers, and be [valid](JobSpec::is_valid).
     pub fn new(spec: &JobSpec) -> Self {
         let settings = spec.grid.as_ref().expect("the job has readers");
-        let &GridSpec { readers, rounds, order_seed, epoch_offset, .. } = settings;
+        let &GridSpec { readers, rounds, order_seed, .. } = settings;
         let (order_key, sizes) = (RandomKey::new(order_seed, "grid order"), spec.sizes.uncompressed());
         let mut grid =
-            Self { readers, rounds, order_key, epoch_offset, sizes: spec.sizes.clone(), lots: Vec::new() };
+            Self { readers, rounds, order_key, sizes: spec.sizes.clone(), lots: Vec::new() };
         // Sources share the disk only with those that joined with them, or growth would change old slices.
         let (sources, mut copies) = (settings.sources_of(&sizes), Vec::new());
         for joined in sources.chunk_by(|(one, _), (other, _)| one.added_at.or(other.added_at).is_none()) {
@@ -131,14 +130,14 @@ impl Grid {
     }
 
     pub fn order(&self, epoch: Epoch) -> Order<'_> {
-        Order::new(self, self.layout_epoch(epoch))
+        Order::new(self, epoch)
     }
 
     /// All that the epoch reads, by round, then lot, then tick.
     pub fn stretches(&self, epoch: Epoch) -> Vec<Stretch> {
         let mut stretches = Vec::new();
         for lot in &self.lots {
-            for (round, parts) in (0..).zip(lot.read_in(self.layout_epoch(epoch), self.rounds)) {
+            for (round, parts) in (0..).zip(lot.read_in(epoch, self.rounds)) {
                 for (pass, rows) in parts {
                     let stretch = |(band, rows): (Band, _)| Stretch { round, band: band.index(), tick: pass.tick, rows };
                     stretches.extend(pass.bands(rows).map(stretch));
@@ -151,7 +150,7 @@ impl Grid {
 
     /// For each band, its last tick before the epoch, if it has had one.
     pub fn ticks_before(&self, epoch: Epoch) -> Vec<Option<Tick>> {
-        self.lots.iter().flat_map(|lot| lot.ticks_before(self.layout_epoch(epoch))).collect()
+        self.lots.iter().flat_map(|lot| lot.ticks_before(epoch)).collect()
     }
 
     /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.
@@ -159,9 +158,5 @@ impl Grid {
         let lot = self.lots.get(self.lots.partition_point(|lot| lot.content().ids.end <= sample))?;
         let place = lot.place_of(tick, sample);
         Some(lot.band_with(place / self.readers).reader_at(tick, place))
-    }
-
-    fn layout_epoch(&self, epoch: Epoch) -> u128 {
-        u128::from(epoch) + u128::from(self.epoch_offset)
     }
 }

@@ -7,7 +7,7 @@
 use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 use super::{Band, BandIx, Grid, Reader, Step, Tick, lot::Pass};
-use crate::{Permutation, RandomKey, SampleId, search::first_where};
+use crate::{Epoch, Permutation, RandomKey, SampleId, search::first_where};
 
 /// One use of a sample: what is trained on. A sample that is repeated may be drawn twice for one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,14 +36,13 @@ struct Round<'a> {
 }
 
 impl<'a> Order<'a> {
-    /// Of the layout's epoch.
-    pub(super) fn new(grid: &'a Grid, epoch: u128) -> Self {
+    pub(super) fn new(grid: &'a Grid, epoch: Epoch) -> Self {
         let mut read = Vec::from_iter(grid.lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
         let mut first_step = 0;
         let round = |round: u32| {
             let lots = Vec::from_iter(read.iter_mut().flat_map(Iterator::next));
             let rows = lots.iter().map(|parts| parts.iter().map(|(_, rows)| rows.len() as u32).sum());
-            let (pattern, key) = (Pattern::new(rows.collect()), grid.order_key.with(epoch as u64).with(round.into()));
+            let (pattern, key) = (Pattern::new(rows.collect()), grid.order_key.with(epoch).with(round.into()));
             let steps = first_step..first_step + pattern.rows.iter().sum::<u32>();
             first_step = steps.end;
             Round { steps, key, entries: Permutation::new(key.named("entry"), grid.readers), pattern, lots }

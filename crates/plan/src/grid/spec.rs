@@ -18,7 +18,7 @@ pub struct GridSpec {
     pub rounds: u32,
     /// Fixes the reading order, and so the global batches. It has no say in the slices.
     pub order_seed: u64,
-    /// Epoch t has the slices of the layout's epoch `epoch_offset + t`.
+    /// What trainers call epoch t is the epoch `epoch_offset + t` to the planner and to the nodes.
     pub epoch_offset: Epoch,
     /// In the order of their ids. Empty if the corpus is one source that is read once an epoch.
     pub sources: Vec<Source>,
@@ -30,7 +30,7 @@ pub struct Source {
     pub name: String,
     pub samples: u64,
     pub weight: Weight,
-    /// The layout's epoch from which it is read, if it was added to a running job.
+    /// The epoch from which it is read, if it was added to a running job.
     pub added_at: Option<Epoch>,
 }
 
