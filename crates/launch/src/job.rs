@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::Location;
-use reshuffle_plan::SchemeKind;
+use reshuffle_plan::{SchemeKind, grid::GridKey};
 use reshuffle_program::corpus::CorpusSpec;
 use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
@@ -37,7 +37,8 @@ impl EarlierJob {
 
 impl Origin {
     pub fn of(Decisions { name, spec, .. }: &Decisions) -> Self {
-        Self { name: name.clone(), seed: spec.seed, spare: spec.spare, corpus: None, typed: None }
+        let grid = spec.grid.as_ref().map(|grid| grid.key());
+Self { name: name.clone(), seed: spec.seed, spare: spec.spare, grid, corpus: None, typed: None }
     }
 
     pub fn corpus_of(paths: &CorpusPaths) -> String {
@@ -70,7 +71,7 @@ impl Request {
         let origin = Origin {
             name: args.job_name.name().cloned(),
             seed: job.seed,
-            spare: job.spare,
+            spare: job.spare, grid: job.grid.key(),
             corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
             typed: Some(as_typed(corpus, &args.corpus)),
         };
@@ -90,7 +91,7 @@ impl Request {
 
     /// Whether this line has that job's settings, but for the corpus.
     pub fn shuffles_as(&self, job: Job, theirs: &Origin) -> bool {
-        (theirs.seed, theirs.spare) == (self.origin.seed, self.origin.spare)
+        (theirs.seed, theirs.spare, theirs.grid) == (self.origin.seed, self.origin.spare, self.origin.grid)
             && self.scheme.is_none_or(|scheme| scheme == job.scheme)
     }
 
@@ -116,9 +117,9 @@ impl Request {
                 if !self.shuffles_as(earlier.job, origin) =>
             {
                 bail!(
-                    "the job {name} began with --seed {seed} --spare {spare} --scheme {}; give those, or another \
+                    "the job {name} began with --seed {seed} --spare {spare} --scheme {}{}; give those, or another \
                      --job, or --new-job to delete it and begin anew",
-                    earlier.job.scheme
+earlier.job.scheme, GridKey::as_last_flags(origin.grid)
                 )
             }
             _ => Ok(()),
@@ -186,7 +187,7 @@ mod tests {
         Origin {
             name: None,
             seed: 0,
-            spare: 2.0,
+            spare: 2.0, grid: None,
             corpus: corpus.map(Into::into),
             typed: corpus.map(Into::into),
         }

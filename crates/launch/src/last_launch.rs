@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
 use reshuffle_wire::{control::LaunchId, record::JobName};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Origin {
     pub name: Option<JobName>,
     pub seed: u64,
     pub spare: f64,
+    #[serde(default)]
+    pub grid: Option<GridKey>,
     /// Its location and selection. Of the folders of 0.1.0, only a master's says.
     pub corpus: Option<String>,
     /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.

@@ -86,10 +86,12 @@ impl Launch {
         Signals::obey_while(&is_gathering)?;
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;
+        args.job.check()?;
         let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
         if let Some(dir) = &args.dir {
             args.corpus.refuse_path_inside("--dir", dir)?;
         }
+        args.job.check_workers(place.machines.max as u32)?;
         let members = args.members(place.machines)?;
         let folder = MachineFolder::claim(&args, &place)?;
         let security = args.security.load(&[Role::Worker])?;

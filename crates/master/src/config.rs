@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reshuffle_node::Exit;
-use reshuffle_plan::{JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{JobSpec, Membership, SchemeKind, grid::GridKey};
 use reshuffle_wire::{
     control::{LaunchId, LinkSettings, MasterId, RunId},
     frame::Incarnation,
@@ -67,6 +67,8 @@ pub struct Expected {
     pub seed: Option<u64>,
     pub scheme: Option<SchemeKind>,
     pub spare: Option<f64>,
+    /// The inner `None` insists that the job has no readers.
+    pub grid: Option<Option<GridKey>>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
 }
@@ -77,6 +79,7 @@ impl Expected {
             seed: Some(spec.seed),
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),
+grid: Some(JobKey::of(spec).grid),
             corpus: Some(spec.corpus),
         }
     }
@@ -88,9 +91,10 @@ impl Expected {
         }
         let differs = self.seed.is_some_and(|it| it != found.seed)
             || self.scheme.is_some_and(|it| it != found.scheme)
-            || self.spare.is_some_and(|it| it != found.spare);
+            || self.spare.is_some_and(|it| it != found.spare) || self.grid.is_some_and(|it| it != found.grid);
         differs.then(|| {
-            format!("it has --seed {} --scheme {} --spare {}", found.seed, found.scheme, found.spare)
+            let JobKey { seed, scheme, spare, grid, .. } = *found;
+format!("it has --seed {seed} --scheme {scheme} --spare {spare}{}", GridKey::as_last_flags(grid))
         })
     }
 }

@@ -145,7 +145,7 @@ impl Master {
         let mut waiting =
             self.requests.iter().filter(|(_, it)| !it.is_committed && !matches!(it.wish, Wish::Init));
         let requested = waiting.find_map(|(&link, request)| {
-            let roster = request.wish.applied_to(&base.roster).ok()?;
+            let roster = request.wish.applied_to(&base.roster, Some(&base.spec)).ok()?;
             let word = if is_founding {
                 let may_found = self.may_found() || request.wish.is_forced();
                 Some(

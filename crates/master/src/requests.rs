@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_agreement::Word;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_plan::Membership;
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::control::{CONFIRM_WITHIN, JoiningId, Order, Roster};
 
 use crate::{Master, motions::Purpose, roster};
@@ -23,12 +23,16 @@ pub enum Wish {
 }
 
 impl Wish {
-    pub fn applied_to(&self, old: &Roster) -> Result<Roster, String> {
-        match self {
+    pub fn applied_to(&self, old: &Roster, spec: Option<&JobSpec>) -> Result<Roster, String> {
+        let roster = match self {
             Self::Change { add, remove, .. } => roster::changed(old, add, remove),
             Self::TakeIn { joining, returning } => roster::taking_in(old, joining, returning),
             Self::Init => Ok(old.clone()),
+        }?;
+        if let Some(grid) = spec.and_then(|spec| spec.grid.as_ref()) {
+            grid.check_workers(roster.members.count()).map_err(|error| error.to_string())?;
         }
+        Ok(roster)
     }
 
     pub fn is_forced(&self) -> bool {
@@ -131,7 +135,7 @@ impl Master {
             return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
-        let members = match wish.applied_to(self.director.roster()) {
+        let members = match wish.applied_to(self.director.roster(), self.spec()) {
             Err(line) => return is_informed.then_some(Order::Refused(line)),
             Ok(roster) => roster.members,
         };

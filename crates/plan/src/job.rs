@@ -148,7 +148,7 @@ impl FromStr for SchemeKind {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let known = Self::ALL.into_iter().find(|kind| kind.name() == name);
-        known.ok_or("use ring, lookahead, structured or uncoded")
+        let known = Self::ALL.into_iter().chain([Self::Grid]).find(|kind| kind.name() == name);
+        known.ok_or("use ring, grid, lookahead, structured or uncoded")
     }
 }

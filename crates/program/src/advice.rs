@@ -18,6 +18,7 @@ pub struct Adviser {
 
 impl Adviser {
     pub fn new(job: &JobFlags, manifest: &Manifest) -> Result<Self> {
+        job.check_corpus(manifest.sizes())?;
         Ok(Self {
             spec: job.spec(manifest),
             key_bytes: key_bytes_of(Some(manifest)),
@@ -33,6 +34,7 @@ impl Adviser {
         disks: &[DiskLimit],
         is_new: bool,
     ) -> Result<Vec<Warning>> {
+        self.spec.grid.as_ref().map_or(Ok(()), |grid| grid.check_workers(members.count()))?;
         let warnings = warnings(&self.spec, self.key_bytes, members, disks, self.transport);
         match warnings.iter().find(|warning| is_new && !self.keeps_spare && warning.forbids_a_new_job()) {
             Some(warning) => bail!(

@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, fmt, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::{
     ValueEnum,
     builder::{OsStringValueParser, TypedValueParser},
@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
 use reshuffle_multicast::groups::Groups;
-use reshuffle_plan::{DiskLimit, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
@@ -23,6 +23,7 @@ use reshuffle_wire::{
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
+    readers::ReaderFlags,
     security::SecurityFlags,
     units,
 };
@@ -33,7 +34,8 @@ pub struct JobFlags {
     /// Fixes every epoch's shuffle
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     pub seed: u64,
-    /// ring, lookahead, structured or uncoded [default: a resumed job's own; else ring, or lookahead under peers]
+    /// ring, lookahead, structured or uncoded; with --readers, grid or uncoded [default: a resumed job's own; else ring
+    /// or grid, and under peers lookahead or uncoded]
     // `lookahead` gives independent shuffles, which `ring` only comes near (journal/lanes-and-statistics.md).
     // Off except under peers, since its period was 15.4 s against 11.6 (docs/benchmarks.md). Choose it if
     // your method needs independent epochs. `structured` (38.6 s; journal/the-structured-cover.md) and
@@ -85,6 +87,8 @@ pub struct JobFlags {
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
     pub evict_after: Duration,
     #[command(flatten)]
+    pub grid: ReaderFlags,
+    #[command(flatten)]
     pub multicast: MulticastFlags,
 }
 
@@ -135,14 +139,48 @@ pub struct MulticastFlags {
 impl JobFlags {
     pub fn scheme(&self) -> SchemeKind {
         // Nothing is coded between peers, so the shuffles may as well be independent.
-        let default =
-            if self.transport == Transport::Peers { SchemeKind::Lookahead } else { SchemeKind::Ring };
-        self.scheme.unwrap_or(default)
+        self.scheme.unwrap_or(match (self.transport, self.grid.readers) {
+            (Transport::Peers, None) => SchemeKind::Lookahead,
+            (Transport::Peers, Some(_)) => SchemeKind::Uncoded,
+            (_, None) => SchemeKind::Ring,
+            (_, Some(_)) => SchemeKind::Grid,
+        })
+    }
+
+    /// Those that a job with these flags may have.
+    pub fn schemes(&self) -> &'static [SchemeKind] {
+        if self.grid.readers.is_some() { &SchemeKind::WITH_READERS } else { &SchemeKind::ALL }
+    }
+
+    /// Fails if the flags contradict each other.
+    pub fn check(&self) -> Result<()> {
+        match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
+            Some(SchemeKind::Grid) => bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take"),
+            Some(scheme) => bail!("--scheme {scheme} has no readers; leave out --readers, or use grid or uncoded"),
+            None => Ok(()),
+        }
+    }
+
+    pub fn check_workers(&self, workers: u32) -> Result<()> {
+        Ok(self.grid.spec(self.seed).map_or(Ok(()), |grid| grid.check_workers(workers))?)
+    }
+
+    /// Fails if no job with these flags can have such a corpus.
+    pub fn check_corpus(&self, sizes: &SizeProfile) -> Result<()> {
+        match self.grid.spec(self.seed) {
+            Some(grid) => grid.check(sizes)?,
+            None => ensure!(
+                u32::try_from(sizes.all_samples()).is_ok(),
+                "a job with 2^32 samples or more needs --readers, and may then have 16 billion"
+            ),
+        }
+        Ok(())
     }
 
     /// The same flags for a job that may have a record. It keeps its scheme unless one is named.
     pub fn resuming(&self, recorded: Option<SchemeKind>) -> Self {
-        Self { scheme: self.scheme.or(recorded), ..self.clone() }
+        let recorded = recorded.filter(|scheme| self.schemes().contains(scheme));
+ Self { scheme: self.scheme.or(recorded), ..self.clone() }
     }
 
     pub fn spec(&self, manifest: &Manifest) -> JobSpec {
@@ -153,7 +191,7 @@ impl JobFlags {
             spare: self.spare,
             sizes,
             corpus,
-            classes: manifest.classes(), grid: None,
+            classes: manifest.classes(), grid: self.grid.spec(self.seed),
         }
     }
 
@@ -222,7 +260,7 @@ impl JobFlags {
         flags.extend(self.scheme.map(|scheme| ("--scheme", scheme.to_string())));
         flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
         flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
-        flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
+        flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).chain(self.grid.to_args()).collect()
     }
 }
 

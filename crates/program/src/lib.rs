@@ -9,6 +9,7 @@ pub mod logging;
 pub mod pinning;
 pub mod ports;
 pub mod process;
+pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod units;

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 pub use reshuffle_agreement::Seat;
 use reshuffle_agreement::{BallotNumber, FolderMark, Holder, ProcessMark, Record, RunId};
-use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -83,11 +83,14 @@ pub struct JobKey {
     pub scheme: SchemeKind,
     pub spare: f64,
     pub corpus: [u8; 32],
+    #[serde(default)]
+    pub grid: Option<GridKey>,
 }
 
 impl JobKey {
     pub fn of(spec: &JobSpec) -> Self {
-        Self { id: spec.id(), seed: spec.seed, scheme: spec.scheme, spare: spec.spare, corpus: spec.corpus }
+        let &JobSpec { seed, scheme, spare, corpus, ref grid, .. } = spec;
+        Self { id: spec.id(), seed, scheme, spare, corpus, grid: grid.as_ref().map(|grid| grid.key()) }
     }
 }
 

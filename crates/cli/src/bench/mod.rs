@@ -1,5 +1,6 @@
 //! Running a real cluster under stand-in trainers, checking all that they get, and measuring it.
 
+mod check;
 mod free_space;
 mod trainer;
 mod usage;
@@ -81,7 +82,7 @@ pub fn measure(
     let (peak, checksums, whole) = thread::scope(|scope| {
         let train = |socket| trainer::train(socket, training, &stop);
         let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
-        let whole = scope.spawn(|| Checksum::of_corpus(&manifest));
+        let whole = scope.spawn(|| Checksum::of_samples(&manifest, 0..manifest.sizes().samples()));
         let watched = watch(&mut cluster, trainers, training);
         stop.store(true, Ordering::Relaxed);
         let (peak, checksums) = watched?;
@@ -89,16 +90,8 @@ pub fn measure(
     })?;
 
     for (index, epoch) in training.epochs.clone().enumerate() {
-        let slices = checksums.iter().map(|checksums| checksums[index]);
-        ensure!(
-            slices.clone().fold(Checksum::default(), Checksum::plus) == whole,
-            "epoch {epoch}: the slices are not the corpus"
-        );
-        let fewest = whole.samples / sockets.len() as u64;
-        ensure!(
-            slices.clone().all(|slice| (fewest..=fewest + 1).contains(&slice.samples)),
-            "epoch {epoch}: the slices are uneven"
-        );
+        let slices = Vec::from_iter(checksums.iter().map(|checksums| checksums[index]));
+        check::epoch(&job.spec(&manifest), &manifest, whole, epoch, &slices)?;
     }
     let status = cluster.status().context("the master does not answer")?;
     let slice_bytes = manifest.sizes().bytes().max(1) as f64 / sockets.len() as f64;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use reshuffle_client::Worker;
 use reshuffle_corpus::Manifest;
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Epoch, SampleId};
 use reshuffle_program::host::random;
 
 /// A trainer that is ahead of its time sleeps, and discards what it has read, about this often.
@@ -41,8 +41,8 @@ impl Checksum {
         }
     }
 
-    pub fn of_corpus(manifest: &Manifest) -> Result<Self> {
-        let mut labels = (0..manifest.sizes().samples()).map(|sample| manifest.label(sample));
+    pub fn of_samples(manifest: &Manifest, samples: impl Iterator<Item = SampleId>) -> Result<Self> {
+        let mut labels = samples.map(|sample| manifest.label(sample));
         labels.try_fold(Self::default(), |sum, label| {
             Ok(label.map(|label| sum.plus(Self::of(&label.key, &label.hash)))?)
         })

@@ -21,7 +21,6 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_monitor::announce_when_blocked;
-use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
@@ -75,6 +74,8 @@ impl Cluster {
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
     ) -> Result<Self> {
+        job.check()?;
+        job.check_workers(nodes.workers.count())?;
         host::allow_many_files();
         let security = nodes.security.load(&[Role::Operator])?;
         let mut security_args = BTreeMap::new();
@@ -356,7 +357,7 @@ fn job_of_workers_folders(
         let Some(header) = FolderDisk::open(&dir).ok().and_then(|disk| Header::read(&disk).ok()?) else {
             continue;
         };
-        let mut candidates = SchemeKind::ALL.into_iter().map(|scheme| job.resuming(Some(scheme)));
+        let mut candidates = job.schemes().iter().map(|&scheme| job.resuming(Some(scheme)));
         job = candidates.find(|it| it.spec(manifest).id() == header.job).with_context(|| {
             format!(
                 "{} belongs to another job; give that job's corpus and settings, or a new --dir",

@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
-use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest};
+use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest, grid::{Dealing, Grid}};
 use reshuffle_program::flags;
 use reshuffle_program::pinning::ManifestPlace;
 
@@ -35,6 +35,9 @@ pub struct Args {
     /// Print the worker's part of the rest of the epoch after this checkpoint, as `status --json` shows one
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     checkpoint: Option<String>,
+    /// With readers: print the worker's part of the steps from this one on
+    #[arg(long, value_name = "STEP", conflicts_with_all = ["validation_part", "checkpoint"])]
+    from_step: Option<u32>,
     /// The corpus's manifest [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
@@ -78,6 +81,10 @@ pub fn run(args: Args) -> Result<()> {
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
     let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), &text)).transpose()?;
+    match spec.grid {
+        Some(_) => ensure!(checkpoint.is_none(), "a job with readers resumes at a step; give --from-step"),
+        None => ensure!(args.from_step.is_none(), "only a job with readers has steps; give --checkpoint"),
+    }
     let slice = match (args.epoch, &checkpoint) {
         (None, _) => {
             ensure!(
@@ -85,6 +92,11 @@ pub fn run(args: Args) -> Result<()> {
                 "this job has no validation split; start one with --validation GLOB"
             );
             reshuffle_plan::validation_part(&spec.sizes, &members, &args.worker)
+        }
+        (Some(epoch), _) if spec.grid.is_some() => {
+            let (grid, dealing) = (Grid::new(spec), Dealing::new(spec, &members));
+            let order = grid.order(epoch);
+            order.slice(dealing.readers(worker), args.from_step.unwrap_or(0)).map(|it| it.sample).collect()
         }
         (Some(epoch), Some(checkpoint)) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
         (Some(epoch), None) => {

@@ -30,7 +30,7 @@ pub use self::{
     order::{Drawn, Order},
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
-    spec::{BadWeight, GridError, GridSpec, Source, Weight},
+    spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},
 };
 use crate::{Epoch, JobSpec, RandomKey, SampleId, SchemeKind, SizeProfile};
 

@@ -1,6 +1,6 @@
 //! The constants of a job that has readers.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{collections::BTreeMap, fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,8 @@ pub enum GridError {
     EmptyEpochs,
     #[error("the sources do not add up to the corpus")]
     Sources,
-    #[error("each worker needs a reader, and --readers {readers} is fewer than {workers} workers")]
+    #[error("each worker needs a reader, and --readers {readers} is fewer than {workers} workers; use fewer workers, or \
+             begin a job with more readers")]
     TooManyWorkers { readers: u32, workers: u32 },
 }
 
@@ -108,6 +109,11 @@ impl GridSpec {
         sources.into_iter().map(with_ids).collect()
     }
 
+    pub fn key(&self) -> GridKey {
+        let first = self.sources.iter().filter(|it| it.added_at.is_none());
+        GridKey::new(self.readers, self.rounds, first.map(|it| (it.name.as_str(), it.weight)))
+    }
+
     /// Adds all that decides what lies on the disks of a job that has just begun.
     pub(crate) fn hash_layout(&self, hasher: &mut blake3::Hasher) {
         for number in [self.version, self.readers, self.rounds] {
@@ -116,6 +122,31 @@ impl GridSpec {
         for source in self.sources.iter().filter(|it| it.added_at.is_none()) {
             hasher.update(&source.samples.to_le_bytes()).update(&source.weight.0.to_le_bytes());
         }
+    }
+}
+
+/// The flags that decide the layout, in a size that does not grow with the sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GridKey {
+    readers: u32,
+    rounds: u32,
+    /// A hash of the weights, unless all are 1.
+    weights: Option<[u8; 8]>,
+}
+
+impl GridKey {
+    pub fn new<'a>(readers: u32, rounds: u32, weights: impl IntoIterator<Item = (&'a str, Weight)>) -> Self {
+        let weights = BTreeMap::from_iter(weights.into_iter().filter(|&(_, weight)| weight != Weight::ONE));
+        let text = String::from_iter(weights.iter().map(|(name, weight)| format!("{name}={} ", weight.0)));
+        let hash = blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied();
+        Self { readers, rounds, weights: hash.filter(|_| !weights.is_empty()) }
+    }
+
+    /// Ends a list of a job's flags.
+    pub fn as_last_flags(key: Option<Self>) -> String {
+        let Some(Self { readers, rounds, weights }) = key else { return String::new() };
+        let rounds = if rounds > 1 { format!(" --rounds {rounds}") } else { String::new() };
+        format!(" --readers {readers}{rounds}{}", if weights.is_some() { ", and its own --repeat" } else { "" })
     }
 }
 

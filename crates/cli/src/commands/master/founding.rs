@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_corpus::CorpusError;
+use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::flags::JobFlags;
 
@@ -24,10 +24,13 @@ pub struct Indexer {
     error: Option<CorpusError>,
 }
 
+/// Or why the flags do not suit the corpus.
+type Settings = Result<JobSpec, String>;
+
 enum State {
     Idle,
-    Indexing { began: Instant, outcome: Receiver<Result<JobSpec, CorpusError>> },
-    Done(JobSpec),
+    Indexing { began: Instant, outcome: Receiver<Result<Settings, CorpusError>> },
+    Done(Settings),
     Failed { began: Instant, retry_at: Instant },
 }
 
@@ -44,7 +47,7 @@ impl Indexer {
             return needed_since.map_or(Ok(None), |_| Err("a master needs --corpus to found a job".into()));
         };
         match &self.state {
-            State::Done(spec) => return Ok(Some(spec.clone())),
+            State::Done(settings) => return settings.clone().map(Some),
             State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
                 if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
                     return Err(error.to_string());
@@ -62,7 +65,8 @@ impl Indexer {
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
         thread::spawn(move || {
-            _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| job.spec(&manifest)))
+            let spec_of = |manifest: Manifest| job.check_corpus(manifest.sizes()).map(|()| job.spec(&manifest));
+            _ = done.send(span.in_scope(|| corpus.index()).map(|it| spec_of(it).map_err(|it| it.to_string())))
         });
         Ok(None)
     }
@@ -72,10 +76,10 @@ impl Indexer {
         self.error.as_ref().filter(|error| !error.is_transient())
     }
 
-    fn after(&mut self, began: Instant, outcome: Result<JobSpec, CorpusError>) -> State {
+    fn after(&mut self, began: Instant, outcome: Result<Settings, CorpusError>) -> State {
         let logged = self.error.take().map(|error| error.to_string());
         let error = match outcome {
-            Ok(spec) => return State::Done(spec),
+            Ok(settings) => return State::Done(settings),
             Err(error) => self.error.insert(error),
         };
         if logged != Some(error.to_string()) {

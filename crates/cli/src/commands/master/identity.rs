@@ -29,6 +29,7 @@ impl GivenFlags {
             seed: (self.seed || !is_named).then_some(job.seed),
             spare: (self.spare || !is_named).then_some(job.spare),
             scheme: job.scheme,
+grid: Some(job.grid.key()).filter(|key| key.is_some() || !is_named),
             corpus: None,
         }
     }

@@ -90,6 +90,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let members = args.workers.or(args.members).context("give --workers or --members")?;
+    args.job.check()?;
+    args.job.check_workers(members.count())?;
+    anyhow::ensure!(args.job.grid.readers.is_none(), "a job with --readers can be planned, but not yet run");
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;
@@ -108,7 +112,7 @@ pub fn run(args: Args) -> Result<()> {
         fresh_run: RunId::default(),
         job: args.job_name.name().or(record.and_then(|record| record.payload.name.as_ref())).cloned(),
         expected: args.given.expected(&args.job, args.job_name.name().is_some()),
-        members: args.workers.or(args.members).context("give --workers or --members")?,
+        members,
         launch: args.launch,
         link: Arc::new(move |spec| job.link(spec)),
         corpus: corpus.as_ref().map(GivenCorpus::paths).unwrap_or_default(),
