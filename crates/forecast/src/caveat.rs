@@ -60,6 +60,18 @@ pub enum Caveat {
          uncoded delivery; raise --spare, or use --transport peers"
     )]
     UnevenCompression,
+    #[error(
+        "with {steps} samples for each reader, the grid has too few of like size to pair, so an epoch may cost more \
+         than half of uncoded delivery; give fewer --readers, or none"
+    )]
+    ManyReaders { steps: u64 },
+    #[error(
+        "a source with a --repeat under 1 comes plain until it has been read once, and as far as it is on no disk; \
+         after that an epoch costs up to {cost:.2} of uncoded delivery; raise --spare for less"
+    )]
+    Thinned { cost: f64 },
+    #[error("with this --spare an epoch costs up to {cost:.2} of uncoded delivery; under half takes more disk")]
+    SmallSpare { cost: f64 },
 }
 
 /// The most spare that disks of so many slices hold, to a twentieth.

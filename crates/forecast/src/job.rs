@@ -35,7 +35,7 @@ impl Job<'_> {
 
     /// A slice as a unit of disk.
     pub fn slice_bytes(&self) -> f64 {
-        self.spec.sizes.bytes() as f64 / f64::from(self.members.count())
+        self.spec.epoch_bytes() as f64 / f64::from(self.members.count())
     }
 
     /// The sample's exact size. The profile is asked first, since `sizes` may have to read the manifest.

@@ -12,6 +12,7 @@ mod load;
 mod multicast;
 mod network;
 mod planners;
+mod readers;
 mod run;
 mod target;
 mod traffic;
@@ -25,6 +26,7 @@ pub use self::{
     limit::least_passes,
     load::Bottleneck,
     network::{Multicast, Rates, Transport},
+    readers::{advised_readers, ring_link_bytes},
     run::{forecast, steady_forecast},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},

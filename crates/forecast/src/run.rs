@@ -28,7 +28,7 @@ pub(crate) fn settling_epochs(job: &Job) -> u32 {
     let is_short = job.disk.is_some_and(|disk| disk as f64 <= (0.95 + job.spec.spare) * job.slice_bytes());
     let is_sent = !matches!(job.transport, Transport::Peers)
         && !Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count());
-    if is_short && is_sent { cycle_epochs(&job.spec, &job.members) } else { 0 }
+    if is_short && is_sent && job.spec.grid.is_none() { cycle_epochs(&job.spec, &job.members) } else { 0 }
 }
 
 /// The forecast of a job that has run for long. A large job needs fewer epochs for that, since they differ less.
@@ -83,6 +83,9 @@ pub(crate) struct PlannedEpochs {
 
 /// Plans epoch 0 and so many `epochs` after it. Follows only a few disks, if they can stand for the rest.
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
+    if job.spec.grid.is_some() {
+        return crate::readers::plan_epochs(job, epochs);
+    }
     let planners = Planners::new(&job.spec, &job.members);
     let follow = |workers| Run::new(job, &planners, workers).plan(epochs);
     match follow(few_workers(job))? {

@@ -7,6 +7,7 @@ use crate::{
     caveat::{Caveat, caveat, fitting_spare},
     job::{Job, KeyBytes},
     network::{Rates, Transport},
+    readers,
     traffic::{TrafficMeter, orders},
 };
 
@@ -32,6 +33,16 @@ pub enum Warning {
         (excess * 100.0).ceil()
     )]
     ShortSlices { excess: f64 },
+    #[error(
+        "with {steps} samples for each reader, grid gives two samples the same reader again over 5% more often than \
+         chance; if that matters, give fewer --readers, or use --scheme uncoded"
+    )]
+    FewSteps { steps: u32 },
+    #[error(
+        "a round or a thinned epoch reads only {bands:.1} bands of the grid, whose samples stay together, so batch-mates \
+         meet again more often than chance; if that matters, give fewer --rounds or --readers, or use --scheme uncoded"
+    )]
+    FewBands { bands: f64 },
 }
 
 impl Warning {
@@ -51,9 +62,14 @@ pub fn warnings(
     transport: Transport,
 ) -> Vec<Warning> {
     let disk = typical_disk(spec, members.count(), disks);
-    let caveat = caveat(spec, key_bytes, members.count(), disk, transport);
-    let spec = &JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
-    let passes = jump_passes(spec, key_bytes, members, disk, transport);
+    let training = JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
+    let (sizes, rates) = (&|sample| spec.sizes.estimate(sample), Rates::of_link(1));
+    let job = Job { spec: training, members: members.clone(), sizes, key_bytes, disk, rates, loss: 0.0, transport };
+    let caveat = match spec.grid {
+        Some(_) => readers::caveat(&job),
+        None => caveat(spec, key_bytes, members.count(), disk, transport),
+    };
+    let (spec, passes) = (&job.spec, jump_passes(&job));
     let Excess { returns, meetings } = excess(spec, members);
     let excess = returns.max(meetings);
     let all = [
@@ -61,6 +77,7 @@ pub fn warnings(
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
         (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),
+        readers::weak_shuffle(spec),
     ];
     all.into_iter().flatten().collect()
 }
@@ -86,34 +103,19 @@ fn typical_disk(spec: &JobSpec, workers: u32, disks: &[DiskLimit]) -> Option<u64
 }
 
 /// What a jump costs, in passes. Each sample goes once, plain, to as many workers as the layout has copies.
-fn jump_passes(
-    spec: &JobSpec,
-    key_bytes: KeyBytes,
-    members: &Membership,
-    disk: Option<u64>,
-    transport: Transport,
-) -> f64 {
-    let (sizes, workers) = (&spec.sizes, members.count());
-    let job = Job {
-        spec: spec.clone(),
-        members: members.clone(),
-        sizes: &|sample| sizes.estimate(sample),
-        key_bytes,
-        disk,
-        rates: Rates::of_link(1),
-        loss: 0.0,
-        transport,
-    };
+fn jump_passes(job: &Job) -> f64 {
+    let &Job { ref spec, disk, transport, .. } = job;
+    let (sizes, workers) = (&spec.sizes, job.members.count());
     let copies = match spec.scheme {
         _ if matches!(transport, Transport::Peers) => 1.0,
         _ if Budget::holds_whole_corpus(disk, spec, workers) => workers.into(),
         SchemeKind::Uncoded => 1.0,
         _ => f64::min(1.0 + spec.spare, workers.into()),
     };
-    let mut meter = TrafficMeter::new(&job);
+    let mut meter = TrafficMeter::new(job);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
         let traffic = meter.plain(run.start.midpoint(run.end), copies);
         (traffic.link - traffic.payload) * run.len() as f64
     });
-    1.0 + (headers.sum::<f64>() + orders(&job, 0).link) / sizes.bytes() as f64
+    1.0 + (headers.sum::<f64>() + orders(job, 0).link) / sizes.bytes() as f64
 }

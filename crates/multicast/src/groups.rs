@@ -4,11 +4,15 @@
 //! them. So each worker is a point in the six-dimensional space over a field of `q` elements, and each group is
 //! a hyperplane of that space. Any six points lie on a hyperplane, which holds about one point in `q`.
 //!
+//! A block of the grid has up to twelve receivers, which seldom share a hyperplane. Its groups are as many, but drawn
+//! at random, from sparse to dense.
+//!
 //! A worker's point follows from its name alone. It joins its groups once, whoever else comes or goes.
 
-use std::net::Ipv4Addr;
+use std::{net::Ipv4Addr, ops::Range};
 
 use ipnet::Ipv4Net;
+use reshuffle_wire::multicast::MulticastSettings;
 use serde::{Deserialize, Serialize};
 
 const DIMENSIONS: u32 = 6;
@@ -28,6 +32,14 @@ pub struct Groups {
     first_address: Ipv4Addr,
     /// `None` if there is only the group of everybody.
     field: Option<Field>,
+    family: Family,
+}
+
+/// How workers are put into groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Family {
+    Hyperplanes,
+    Random,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,7 +61,13 @@ impl Groups {
         let addresses = last.checked_sub(first).ok_or(RangeError::Flooded(range))? + 1;
         let fits = |field: &Field| u32::from(field.hyperplanes()) < max_groups.min(addresses);
         let field = [Field::Four, Field::Three, Field::Two].into_iter().find(fits);
-        Ok(Self { first_address: first.into(), field })
+        Ok(Self { first_address: first.into(), field, family: Family::Hyperplanes })
+    }
+
+    /// The groups of a job.
+    pub fn of(settings: &MulticastSettings) -> Result<Self, RangeError> {
+        let family = if settings.has_braids { Family::Random } else { Family::Hyperplanes };
+        Ok(Self { family, ..Self::within(settings.range, settings.max_groups)? })
     }
 
     pub fn count(&self) -> GroupIx {
@@ -60,13 +78,24 @@ impl Groups {
         self.first_address.to_bits().wrapping_add(group.into()).into()
     }
 
-    /// The groups that this worker joins, in order: everybody's, and one hyperplane of each direction.
+    /// The groups that this worker joins, in order: everybody's, and one hyperplane of each direction or about half
+    /// of the random ones.
     pub fn joined_by(&self, worker: &str) -> Vec<GroupIx> {
         let mut joined = vec![EVERYBODY];
-        if let Some(field) = self.field {
-            let point = field.point_of(worker);
-            for (direction, normal) in (0..).zip(field.normals()) {
-                joined.push(1 + direction * field.size() + field.dot(normal, point));
+        match (self.field, self.family) {
+            (None, _) => {}
+            (Some(field), Family::Hyperplanes) => {
+                let point = field.point_of(worker);
+                for (direction, normal) in (0..).zip(field.normals()) {
+                    joined.push(1 + direction * field.size() + field.dot(normal, point));
+                }
+            }
+            (Some(field), Family::Random) => {
+                let (groups, densities) = (field.hyperplanes(), field.densities());
+                let mut draws = vec![0; groups.into()];
+                blake3::Hasher::new().update(worker.as_bytes()).finalize_xof().fill(&mut draws);
+                let each = (1..).zip(draws).zip(densities.cycle());
+                joined.extend(each.filter(|((_, draw), density)| draw < density).map(|((group, _), _)| group));
             }
         }
         joined
@@ -137,6 +166,16 @@ impl Field {
 
     fn hyperplanes(self) -> u16 {
         (self.points() - 1) / (self.size() - 1) * self.size()
+    }
+
+    /// For as many random groups as there are hyperplanes, the shares of the workers that they hold, in 256ths. With
+    /// G groups, any twelve workers share about one whose share is the twelfth root of 1 / G.
+    fn densities(self) -> Range<u8> {
+        match self {
+            Self::Two => 154..205,
+            Self::Three => 115..179,
+            Self::Four => 100..156,
+        }
     }
 
     /// One vector of each direction: those whose leading coordinate is 1.
@@ -217,6 +256,18 @@ mod tests {
             let share = f64::from(members) / 2000.0 / 240.0;
             assert!(share < most_members, "{share} of the workers, with {max_groups} groups");
         }
+    }
+
+    #[test]
+    fn twelve_workers_share_a_random_group_of_under_two_thirds_of_all() {
+        let names: Vec<_> = (0..240).map(|number| format!("w{number}")).collect();
+        let groups = Groups { family: Family::Random, ..groups("239.192.0.0/16", 2048).unwrap() };
+        let table = GroupTable::new(&groups, names.iter().map(String::as_str));
+        let members = (0..2000_u32).map(|draw| {
+            let receivers = blake3::hash(&draw.to_le_bytes()).as_bytes().map(|byte| u16::from(byte % 240));
+            table.members_of(table.smallest_with(&receivers[..12]))
+        });
+        assert!(members.sum::<u32>() < 2000 * 155);
     }
 
     #[test]

@@ -59,6 +59,15 @@ impl JobSpec {
         sources.map(|(it, ids)| it.weight.times(self.sizes.estimate_range(ids))).fold(0, u64::saturating_add)
     }
 
+    /// The least disk that every one of so many workers needs, for one slice or round and its part of the validation
+    /// split.
+    pub fn least_disk(&self, workers: u32) -> u64 {
+        let Some(grid) = &self.grid else { return self.sizes.least_disk(workers) };
+        let of_a_reader = self.epoch_bytes() / u64::from(grid.readers) / u64::from(grid.rounds);
+        let round_bytes = (of_a_reader * u64::from(grid.readers.div_ceil(workers))).max(self.sizes.largest());
+        round_bytes.saturating_add(self.sizes.validation_bytes() / u64::from(workers))
+    }
+
     /// One worker's spare. The layouts and the budget that they must fit both go by this.
     pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
         (self.spare * self.epoch_bytes() as f64 / f64::from(workers)) as u64

@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
 use reshuffle_multicast::groups::Groups;
-use reshuffle_plan::{DiskLimit, JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
@@ -197,8 +197,7 @@ impl JobFlags {
 
     /// As a forecast takes it, which assumes that the senders' interfaces allow `--mtu`.
     pub fn transport_to_forecast(&self) -> Result<reshuffle_forecast::Transport> {
-        let MulticastFlags { multicast_range, max_groups, mtu, .. } = self.multicast;
-        let groups = Groups::within(multicast_range, max_groups)?;
+        let (groups, mtu) = (Groups::of(&self.multicast(self.scheme(), JobId([0; 16])))?, self.multicast.mtu);
         Ok(match self.transport {
             Transport::Relay => reshuffle_forecast::Transport::Relay,
             Transport::Multicast => reshuffle_forecast::Transport::Multicast(Multicast { groups, mtu }),
@@ -206,17 +205,11 @@ impl JobFlags {
         })
     }
 
-    fn multicast(&self, spec: &JobSpec) -> Option<MulticastSettings> {
+    fn multicast(&self, scheme: SchemeKind, job: JobId) -> MulticastSettings {
         let MulticastFlags { multicast_range: range, max_groups, multicast_port, mtu, ttl } = self.multicast;
         // Below the ports that the kernel hands out, and the same under every master of the job.
-        let port = multicast_port.unwrap_or(20_000 + (u128::from_be_bytes(spec.id().0) % 10_000) as u16);
-        (self.transport == Transport::Multicast).then_some(MulticastSettings {
-            range,
-            max_groups,
-            port,
-            ttl,
-            mtu,
-        })
+        let port = multicast_port.unwrap_or(20_000 + (u128::from_be_bytes(job.0) % 10_000) as u16);
+        MulticastSettings { range, max_groups, port, ttl, mtu, has_braids: scheme == SchemeKind::Grid }
     }
 
     pub fn link(&self, spec: &JobSpec) -> LinkSettings {
@@ -226,7 +219,7 @@ impl JobFlags {
             bits_per_second: self.rate,
             loss,
             repair: self.repair,
-            multicast: self.multicast(spec),
+            multicast: (self.transport == Transport::Multicast).then(|| self.multicast(spec.scheme, spec.id())),
             peers: (self.transport == Transport::Peers)
                 .then_some(PeerSettings { bits_per_second: self.peer_rate }),
         }

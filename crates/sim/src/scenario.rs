@@ -207,6 +207,7 @@ impl Scenario {
         self.link.multicast = Some(MulticastSettings {
             range: "239.192.0.0/16".parse().expect("that is a range"),
             max_groups: random.pick(&[1, 127, 127, 1093]),
+            has_braids: false,
             port: 1,
             ttl: 1,
             mtu: random.pick(if is_faulty { &[576, 1500, 9000] } else { &[1500, 9000] }),

@@ -42,6 +42,9 @@ pub struct MulticastSettings {
     pub ttl: u8,
     /// A sender uses less if its interface takes less.
     pub mtu: u16,
+    /// Blocks have more receivers than a ring's six, which takes other groups.
+    #[serde(default)]
+    pub has_braids: bool,
 }
 
 /// A sender's word that it has multicast a block to this worker. It comes over their connection, so it shows a

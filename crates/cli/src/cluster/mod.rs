@@ -21,6 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_monitor::announce_when_blocked;
+use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
@@ -98,7 +99,7 @@ impl Cluster {
         let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
         indexing::note_as_chosen(&folder.manifest());
         indexing::stage_all(corpus, &manifest)?;
-        check_disk(&manifest, nodes)?;
+        check_disk(&job.spec(&manifest), nodes)?;
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {
             None => job_of_workers_folders(&folder, job, &manifest, nodes)?,
@@ -368,8 +369,8 @@ fn job_of_workers_folders(
     Ok(job)
 }
 
-fn check_disk(manifest: &Manifest, nodes: &NodeFlags) -> Result<()> {
-    let least = manifest.sizes().least_disk(nodes.workers.count());
+fn check_disk(spec: &JobSpec, nodes: &NodeFlags) -> Result<()> {
+    let least = spec.least_disk(nodes.workers.count());
     match nodes.disk {
         Some(disk) if disk < least => bail!(
             "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers"

@@ -91,6 +91,11 @@ impl GridSpec {
         require(sources.iter().any(is_always_read), GridError::EmptyEpochs)
     }
 
+    /// The room that a worker has for unread samples, in slices: two rounds, or one whole slice.
+    pub fn unread_slices(&self) -> f64 {
+        f64::min(1.0, 2.0 / f64::from(self.rounds))
+    }
+
     pub fn check_workers(&self, workers: u32) -> Result<(), GridError> {
         let readers = self.readers;
         if workers <= readers { Ok(()) } else { Err(GridError::TooManyWorkers { readers, workers }) }

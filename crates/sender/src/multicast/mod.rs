@@ -82,7 +82,7 @@ impl MulticastTransport {
         memory: Memory,
         out: &mut Outbox,
     ) -> Result<Self, String> {
-        let groups = Groups::within(settings.range, settings.max_groups).map_err(|it| it.to_string())?;
+        let groups = Groups::of(&settings).map_err(|it| it.to_string())?;
         let (port, ttl) = (settings.port, settings.ttl);
         Ok(Self {
             incarnation,

@@ -42,8 +42,9 @@ pub fn draw(job: &Job, target: Option<Duration>, period_s: impl Fn(&Job) -> Resu
         spares.map(point).collect::<Result<Vec<_>>>()
     };
     let limit = curve(SchemeKind::Ring, 80, &|job| Ok(limit_period_s(job)))?;
-    let curves = SchemeKind::ALL.map(|scheme| Ok((scheme, curve(scheme, pieces(scheme), &period_s)?)));
-    let curves = curves.into_iter().collect::<Result<Vec<_>>>()?;
+    let schemes = if job.spec.grid.is_some() { &SchemeKind::WITH_READERS[..] } else { &SchemeKind::ALL };
+    let curves = schemes.iter().map(|&scheme| Ok((scheme, curve(scheme, pieces(scheme), &period_s)?)));
+    let curves = curves.collect::<Result<Vec<_>>>()?;
     let periods = curves.iter().flat_map(|(_, points)| points).map(|point| point.1);
     let top = 1.06 * periods.chain(target.map(|target| target.as_secs_f64())).fold(1e-6, f64::max);
 

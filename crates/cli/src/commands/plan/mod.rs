@@ -1,6 +1,7 @@
 //! What will a job cost? The forecast itself is [`reshuffle_forecast`]; this asks the questions.
 
 mod chart;
+mod readers;
 mod table;
 mod transports;
 mod validation;
@@ -28,6 +29,7 @@ use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
 
 use self::{
+    readers::ReaderAdvice,
     transports::{BY_PREFERENCE, NetworkFlags},
     validation::ValidationCost,
 };
@@ -96,6 +98,8 @@ struct Report {
     validation: Option<ValidationCost>,
     #[serde(flatten)]
     choice: Option<Choice>,
+    #[serde(flatten)]
+    readers: ReaderAdvice,
 }
 
 #[derive(Serialize)]
@@ -124,6 +128,7 @@ pub fn run(args: Args) -> Result<()> {
     let flags = &args.job;
     args.check()?;
     let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
+    flags.check_corpus(&corpus.profile)?;
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = args.job(&corpus, rates, validation)?;
@@ -144,7 +149,7 @@ pub fn run(args: Args) -> Result<()> {
         anyhow::Ok(Row { scheme, forecast })
     };
     let chosen = plan(flags.scheme())?;
-    let all_schemes = SchemeKind::ALL.into_iter().rev();
+    let all_schemes = flags.schemes().iter().copied().rev();
     let rows =
         all_schemes.map(|scheme| if scheme == flags.scheme() { Ok(chosen.clone()) } else { plan(scheme) });
     let training = args.train_s.map(|it| Training {
@@ -153,7 +158,7 @@ pub fn run(args: Args) -> Result<()> {
         trust_hashes_s: args.trust_hashes_for.as_secs_f64(),
     });
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
-    let out = &mut stdout();
+    let (readers, out) = (ReaderAdvice::of(&job, chosen.forecast.steady.link_bytes), &mut stdout());
     if args.json {
         let report = Report {
             bits_per_second: job.rates.link,
@@ -168,6 +173,7 @@ pub fn run(args: Args) -> Result<()> {
                 .transpose()?,
             chosen: chosen.clone(),
             idle,
+            readers,
             validation,
         };
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
@@ -181,6 +187,7 @@ pub fn run(args: Args) -> Result<()> {
             table::write_schemes(out, &job, rows)?;
             table::write_disk_advice(out, &job)?;
         }
+        writeln!(out, "\n{readers}")?;
         table::write_transports(out, &job, &args, &args.choose(&job, &chosen)?)?;
         if let Some((training, idle)) = training.zip(idle) {
             table::write_idle(out, &job, training, &idle)?;
@@ -200,6 +207,8 @@ impl Args {
     /// Fails on flags that have no forecast.
     fn check(&self) -> Result<()> {
         let flags = &self.job;
+        flags.check()?;
+        flags.check_workers(self.workers.count())?;
         ensure!(
             flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
             "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
@@ -227,7 +236,7 @@ impl Args {
                 spare: flags.spare,
                 sizes: corpus.profile.clone().without_validation(),
                 corpus: [0; 32],
-                classes: corpus.classes.clone(), grid: None,
+                classes: corpus.classes.clone(), grid: flags.grid.spec(flags.seed),
             },
             members: self.workers.clone(),
             sizes: &*corpus.sizes,

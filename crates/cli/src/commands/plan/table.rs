@@ -63,7 +63,7 @@ pub fn write_schemes(out: &mut impl Write, job: &Job, rows: impl Iterator<Item =
         out,
         "Times are what the bytes need on their way. The limit is for any scheme that stores whole"
     )?;
-    Ok(writeln!(out, "samples on many workers; with a few workers a scheme can pass it.")?)
+    Ok(writeln!(out, "samples on many workers; with a few workers a scheme can pass it, and grid stores XORs.")?)
 }
 
 pub fn write_transports(out: &mut impl Write, job: &Job, args: &Args, choice: &Choice) -> Result<()> {

@@ -80,7 +80,7 @@ impl GroupMember {
         if !matches!(self.socket, Socket::Closed { join_at } if now >= join_at) {
             return;
         }
-        match Groups::within(self.settings.range, self.settings.max_groups) {
+        match Groups::of(&self.settings) {
             Ok(all) => {
                 let groups =
                     all.joined_by(&self.worker).into_iter().map(|group| all.address(group)).collect();

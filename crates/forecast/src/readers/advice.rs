@@ -1,0 +1,89 @@
+//! How many readers a job should have, what it would cost with none, and what it should be warned of.
+
+use reshuffle_plan::{
+    JobSpec, SchemeKind, SizeProfile,
+    grid::{Arrangement, Grid, GridSpec, Weight},
+};
+
+use super::plan_epochs;
+use crate::{Caveat, Job, Transport, Warning, forecast};
+
+/// With fewer steps in an epoch, much of a lot is left over for lean shapes.
+const AMPLE_STEPS: u64 = 120;
+/// So many divide among a machine's ranks, and keep a step nearly even when a machine is lost.
+const READERS_A_WORKER: u64 = 8;
+/// `ring` is forecast on a copy of the job that has so many samples, or ample steps if that is more.
+const SAMPLES_OF_A_COPY: u64 = 100_000;
+const EPOCHS: u32 = 4;
+/// Half, less a tenth for what a forecast may be off by.
+const MAX_PLANNED_COST: f64 = 0.45;
+/// With fewer of either, samples meet again over 5% too often.
+const LEAST_STEPS: u32 = 20;
+const LEAST_BANDS_A_ROUND: f64 = 20.0;
+
+/// The same number for each worker: eight, unless that leaves an epoch too few steps.
+pub fn advised_readers(samples: u64, workers: u32) -> u32 {
+    let each = (samples / AMPLE_STEPS / u64::from(workers)).clamp(1, READERS_A_WORKER);
+    (workers << each.ilog2()).max((samples.div_ceil(GridSpec::MAX_STEPS) as u32).next_multiple_of(workers))
+}
+
+/// About what an epoch would cost under `ring`, with no readers. `None` if `ring` cannot run the job.
+pub fn ring_link_bytes(job: &Job) -> Option<u64> {
+    let (sizes, settings) = (&job.spec.sizes, job.spec.grid.as_ref()?);
+    let all = u64::from(u32::try_from(sizes.samples()).ok()?);
+    if settings.rounds > 1 || !settings.sources.is_empty() {
+        return None;
+    }
+    let kept = all.min(SAMPLES_OF_A_COPY.max(AMPLE_STEPS * u64::from(job.members.count())));
+    let mean = |index| {
+        let (first, end) = (index * all / kept, (index + 1) * all / kept);
+        if kept == all { job.size(index) } else { sizes.estimate_range(first..end) / (end - first) }
+    };
+    let mut copied = Vec::from_iter((0..kept).map(mean));
+    copied.sort_unstable();
+    let size = &|sample| copied[sample as usize];
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, job.spec.spare, SizeProfile::of(kept, size));
+    let copy = Job { spec: JobSpec { seed: job.spec.seed, ..spec }, sizes: size, ..job.clone() };
+    Some((forecast(&copy, EPOCHS).ok()?.steady.link_bytes as f64 * all as f64 / kept as f64) as u64)
+}
+
+/// Why the job may send more than half of what uncoded delivery would, if it may.
+pub(crate) fn caveat(job: &Job) -> Option<Caveat> {
+    let (spec, settings) = (&job.spec, job.spec.grid.as_ref()?);
+    if spec.scheme != SchemeKind::Grid || matches!(job.transport, Transport::Peers) || job.members.count() == 1 {
+        return None;
+    }
+    // The global pool would leave a thread for each core behind, in processes that run for months.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    let epochs = pool.install(|| plan_epochs(job, EPOCHS)).ok()?.later;
+    let worst = epochs.into_iter().min_by(|one, other| one.gain().total_cmp(&other.gain()))?;
+    let is_thinned = settings.sources.iter().any(|source| source.weight < Weight::ONE);
+    let disk_slices = job.disk.map(|disk| disk as f64 / job.slice_bytes().max(1.0));
+    let steps = spec.sizes.samples().div_ceil(settings.readers.into());
+    Some(match worst.gain().recip() {
+        cost if is_thinned => Caveat::Thinned { cost },
+        ..=MAX_PLANNED_COST => return None,
+        cost if spec.spare < 2.0 => Caveat::SmallSpare { cost },
+        _ if disk_slices.is_some_and(|slices| slices < settings.unread_slices() + spec.spare - 0.05) => {
+            Caveat::SmallDisk { slices: disk_slices?, is_certain: false }
+        }
+        _ if 4 * worst.payload_bytes < 3 * worst.link_bytes => {
+            Caveat::TinySamples { mean_bytes: spec.sizes.bytes() / spec.sizes.samples() }
+        }
+        _ => Caveat::ManyReaders { steps },
+    })
+}
+
+pub(crate) fn weak_shuffle(spec: &JobSpec) -> Option<Warning> {
+    let rounds = f64::from(spec.grid.as_ref().filter(|_| spec.scheme == SchemeKind::Grid)?.rounds);
+    let (grid, mut steps, mut bands) = (Grid::new(spec), 0, 0.0);
+    for lot in grid.lots() {
+        steps += lot.rows();
+        bands += lot.bands().len() as f64 * f64::min(1.0, lot.content().weight.as_f64() / rounds);
+    }
+    let is_cut = grid.lots().iter().map(|lot| lot.content()).any(|content| {
+        content.arrangement == Arrangement::Scattered && content.weight.as_f64() < rounds
+    });
+    let few_bands = (is_cut && bands < LEAST_BANDS_A_ROUND).then_some(Warning::FewBands { bands });
+    few_bands.or((steps < LEAST_STEPS && grid.readers() > 1).then_some(Warning::FewSteps { steps }))
+}

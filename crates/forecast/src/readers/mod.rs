@@ -1,0 +1,115 @@
+//! The forecast of a job that has readers. It adds up bands, so its time does not grow with the samples.
+
+mod advice;
+mod room;
+mod stream;
+
+use rayon::prelude::*;
+use reshuffle_plan::{
+    Budget, Epoch,
+    grid::{Dealing, Grid, Stretch},
+};
+
+pub use self::advice::{advised_readers, ring_link_bytes};
+pub(crate) use self::advice::{caveat, weak_shuffle};
+use self::room::Room;
+use crate::{
+    figures::{DiskTooSmall, Figures},
+    job::Job,
+    load::Load,
+    network::Transport,
+    run::PlannedEpochs,
+    traffic::{Traffic, TrafficMeter, fingerprints, orders},
+};
+
+/// Plans epoch 0, and so many `epochs` from the first in which every lot has had a pass.
+pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
+    let grid = Grid::new(&job.spec);
+    let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
+    let passes_in = |weight: f64| weight.recip().ceil() as Epoch;
+    let settled = grid.lots().iter().map(|lot| passes_in(lot.content().weight.as_f64())).max().unwrap_or(1);
+    let bands = Bands { job, grid, dealing, room };
+    let later = (settled..settled + Epoch::from(epochs)).into_par_iter().map(|epoch| bands.figures(epoch));
+    Ok(PlannedEpochs { later: later.collect(), first: bands.figures(0), workers_followed: 0 })
+}
+
+struct Bands<'a> {
+    job: &'a Job<'a>,
+    grid: Grid,
+    dealing: Dealing,
+    room: Room,
+}
+
+impl Bands<'_> {
+    fn figures(&self, epoch: Epoch) -> Figures {
+        let (job, workers) = (self.job, f64::from(self.job.members.count()));
+        let stretches = self.grid.stretches(epoch);
+        let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
+        let (moved_bytes, _) = self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
+        let kept = |it: &Stretch| if it.tick == 0 { 0.0 } else { self.room.kept_of(self.grid.band(it.band)) };
+        let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
+        if let Transport::Peers = job.transport {
+            let (bytes, samples) = self.weigh(&stretches, |it| kept(it) * (1.0 - 1.0 / workers));
+            let header_bytes = TrafficMeter::new(job).peer_header_bytes(job.spec.sizes.samples() / 2);
+            peer_bytes = bytes + samples * header_bytes;
+            traffic = traffic + fingerprints(job, samples) + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
+        } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
+            traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
+        } else {
+            let ticks = Vec::from_iter(stretches.iter().filter(|it| it.rows.start == 0));
+            let unkept = |it: &Stretch| if it.tick == 0 { 0.0 } else { 1.0 - kept(it) };
+            traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
+            written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
+        }
+        let share = self.room.greatest_share();
+        let load =
+            Load { link: traffic.link, port: traffic.port, peers: peer_bytes * share, disk: written_bytes * share };
+        let (period_s, bottleneck) = load.period(job);
+        Figures {
+            link_bytes: traffic.link.round() as u64,
+            payload_bytes: traffic.payload.round() as u64,
+            repair_bytes: traffic.repair.round() as u64,
+            port_bytes: traffic.port.round() as u64,
+            uncoded_bytes: moved_bytes.round() as u64,
+            peer_bytes: peer_bytes.round() as u64,
+            period_s,
+            bottleneck,
+            peak_disk_slices: self.room.peak_bytes(read_bytes) / job.slice_bytes().max(1.0),
+        }
+    }
+
+    /// The bytes and the samples of a share of each stretch.
+    fn weigh(&self, stretches: &[Stretch], share: impl Fn(&Stretch) -> f64) -> (f64, f64) {
+        stretches.iter().fold((0.0, 0.0), |(bytes, samples), stretch| {
+            let (band, rows) = (self.grid.band(stretch.band), share(stretch) * stretch.rows.len() as f64);
+            let ids = &band.lot().content().ids;
+            (
+                bytes + rows * self.grid.bytes_of(band) as f64 / f64::from(band.shape().rows()),
+                samples + rows * (ids.end - ids.start) as f64 / f64::from(band.lot().rows()),
+            )
+        })
+    }
+
+    /// A share of each stretch, sent plain to so many workers.
+    fn plain(&self, stretches: &[Stretch], receivers: f64, share: impl Fn(&Stretch) -> f64) -> Traffic {
+        let (sizes, mut meter) = (&self.job.spec.sizes, TrafficMeter::new(self.job));
+        let source_of = |stretch: &Stretch| self.grid.band(stretch.band).lot().content().source;
+        let settings = self.job.spec.grid.as_ref().expect("the job has readers");
+        let mut traffic = Traffic::default();
+        for (number, (source, ids)) in settings.sources_of(sizes).into_iter().enumerate() {
+            let (_, sent) = self.weigh(stretches, |it| if source_of(it) == number { share(it) } else { 0.0 });
+            for (run, mean_bytes) in sizes.runs(ids) {
+                let one = meter.plain(run.start.midpoint(run.end), receivers);
+                let mean = Traffic { link: one.link - one.payload + mean_bytes, payload: mean_bytes, ..one };
+                traffic = traffic + mean.times((run.end - run.start) as f64 * sent / source.samples as f64);
+            }
+        }
+        Traffic { port: traffic.link * receivers / f64::from(self.job.members.count()), ..traffic }
+    }
+
+    fn written_bytes(&self, stretch: &Stretch) -> f64 {
+        let band = self.grid.band(stretch.band);
+        let records = if stretch.tick == 0 { band.shape().disk().full } else { band.shape().disk().writes };
+        self.grid.bytes_of(band) as f64 * f64::from(records) / f64::from(band.shape().rows())
+    }
+}
