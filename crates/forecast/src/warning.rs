@@ -64,7 +64,8 @@ pub fn warnings(
     let disk = typical_disk(spec, members.count(), disks);
     let training = JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let (sizes, rates) = (&|sample| spec.sizes.estimate(sample), Rates::of_link(1));
-    let job = Job { spec: training, members: members.clone(), sizes, key_bytes, disk, rates, loss: 0.0, transport };
+    let job =
+        Job { spec: training, members: members.clone(), sizes, key_bytes, disk, rates, loss: 0.0, transport };
     let caveat = match spec.grid {
         Some(_) => readers::caveat(&job),
         None => caveat(spec, key_bytes, members.count(), disk, transport),
@@ -115,7 +116,7 @@ fn jump_passes(job: &Job) -> f64 {
     let mut meter = TrafficMeter::new(job);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
         let traffic = meter.plain(run.start.midpoint(run.end), copies);
-        (traffic.link - traffic.payload) * run.len() as f64
+        (traffic.link - traffic.payload) * (run.end - run.start) as f64
     });
     1.0 + (headers.sum::<f64>() + orders(job, 0).link) / sizes.bytes() as f64
 }

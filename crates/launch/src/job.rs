@@ -38,7 +38,7 @@ impl EarlierJob {
 impl Origin {
     pub fn of(Decisions { name, spec, .. }: &Decisions) -> Self {
         let grid = spec.grid.as_ref().map(|grid| grid.key());
-Self { name: name.clone(), seed: spec.seed, spare: spec.spare, grid, corpus: None, typed: None }
+        Self { name: name.clone(), seed: spec.seed, spare: spec.spare, grid, corpus: None, typed: None }
     }
 
     pub fn corpus_of(paths: &CorpusPaths) -> String {
@@ -71,7 +71,8 @@ impl Request {
         let origin = Origin {
             name: args.job_name.name().cloned(),
             seed: job.seed,
-            spare: job.spare, grid: job.grid.key(),
+            spare: job.spare,
+            grid: job.grid.key(),
             corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
             typed: Some(as_typed(corpus, &args.corpus)),
         };
@@ -119,7 +120,8 @@ impl Request {
                 bail!(
                     "the job {name} began with --seed {seed} --spare {spare} --scheme {}{}; give those, or another \
                      --job, or --new-job to delete it and begin anew",
-earlier.job.scheme, GridKey::as_last_flags(origin.grid)
+                    earlier.job.scheme,
+                    GridKey::as_last_flags(origin.grid)
                 )
             }
             _ => Ok(()),
@@ -187,7 +189,8 @@ mod tests {
         Origin {
             name: None,
             seed: 0,
-            spare: 2.0, grid: None,
+            spare: 2.0,
+            grid: None,
             corpus: corpus.map(Into::into),
             typed: corpus.map(Into::into),
         }

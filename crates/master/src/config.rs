@@ -79,7 +79,7 @@ impl Expected {
             seed: Some(spec.seed),
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),
-grid: Some(JobKey::of(spec).grid),
+            grid: Some(JobKey::of(spec).grid),
             corpus: Some(spec.corpus),
         }
     }
@@ -91,10 +91,11 @@ grid: Some(JobKey::of(spec).grid),
         }
         let differs = self.seed.is_some_and(|it| it != found.seed)
             || self.scheme.is_some_and(|it| it != found.scheme)
-            || self.spare.is_some_and(|it| it != found.spare) || self.grid.is_some_and(|it| it != found.grid);
+            || self.spare.is_some_and(|it| it != found.spare)
+            || self.grid.is_some_and(|it| it != found.grid);
         differs.then(|| {
             let JobKey { seed, scheme, spare, grid, .. } = *found;
-format!("it has --seed {seed} --scheme {scheme} --spare {spare}{}", GridKey::as_last_flags(grid))
+            format!("it has --seed {seed} --scheme {scheme} --spare {spare}{}", GridKey::as_last_flags(grid))
         })
     }
 }

@@ -95,7 +95,8 @@ impl Groups {
                 let mut draws = vec![0; groups.into()];
                 blake3::Hasher::new().update(worker.as_bytes()).finalize_xof().fill(&mut draws);
                 let each = (1..).zip(draws).zip(densities.cycle());
-                joined.extend(each.filter(|((_, draw), density)| draw < density).map(|((group, _), _)| group));
+                joined
+                    .extend(each.filter(|((_, draw), density)| draw < density).map(|((group, _), _)| group));
             }
         }
         joined

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SizeProfile, grid::GridSpec};
+use crate::{NarrowId, SizeProfile, grid::GridSpec};
 
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl JobSpec {
     fn suits_its_scheme(&self) -> bool {
         match &self.grid {
             Some(grid) => SchemeKind::WITH_READERS.contains(&self.scheme) && grid.check(&self.sizes).is_ok(),
-            None => self.scheme != SchemeKind::Grid,
+            None => self.scheme != SchemeKind::Grid && self.sizes.all_samples() <= NarrowId::MAX.into(),
         }
     }
 }

@@ -17,7 +17,8 @@ fn job(readers: u32, rounds: u32, spare: f64, sources: &[(u64, &str)]) -> JobSpe
     };
     let samples = sources.iter().map(|&(samples, _)| samples).sum();
     let sizes = SizeProfile::of(samples, |id| 1000 + 3000 * id / samples);
-    let grid = GridSpec { rounds, sources: sources.iter().map(source).collect(), ..GridSpec::new(readers, 0) };
+    let grid =
+        GridSpec { rounds, sources: sources.iter().map(source).collect(), ..GridSpec::new(readers, 0) };
     JobSpec { grid: Some(grid), ..JobSpec::of_sizes(SchemeKind::Grid, spare, sizes) }
 }
 
@@ -64,7 +65,8 @@ fn any_spare_buys_its_gain_within_its_disk() {
     let short = [(240, 2.0, 6.8), (120, 2.0, 6.6), (30, 2.0, 5.3), (3, 2.0, 2.3), (250_000, 2.0, 6.96)];
     for (rows, spare, least_gain) in jobs.map(|(spare, gain)| (1172, spare, gain)).into_iter().chain(short) {
         let grid = Grid::new(&even_job(4, rows, spare));
-        let total = |count: fn(&Shape) -> u32| grid.bands().map(|it| f64::from(count(it.shape()))).sum::<f64>();
+        let total =
+            |count: fn(&Shape) -> u32| grid.bands().map(|it| f64::from(count(it.shape()))).sum::<f64>();
         let gain = rows as f64 / total(|shape| shape.packets().len() as u32);
         assert!(gain >= least_gain, "{rows} rows, spare {spare}: {gain}");
         assert!(total(|shape| shape.disk().full) <= (1.0 + spare) * rows as f64);
@@ -131,7 +133,8 @@ fn an_added_source_changes_no_earlier_epoch_and_no_other_samples_reader() {
     assert_eq!(before.id(), after.id());
     let [before, after] = [before, after].map(|spec| Grid::new(&spec));
     assert_eq!(epoch(&before, 2), epoch(&after, 2));
-    let readers = |grid| BTreeSet::from_iter(epoch(grid, 3).into_iter().map(|it| (it.sample, it.tick, it.reader)));
+    let readers =
+        |grid| BTreeSet::from_iter(epoch(grid, 3).into_iter().map(|it| (it.sample, it.tick, it.reader)));
     assert!(readers(&before).is_subset(&readers(&after)));
     assert_eq!(readers(&after).len(), readers(&before).len() + 2500);
 }
@@ -174,7 +177,8 @@ fn slices_never_change() {
         }
         hasher.finalize().to_hex()[..8].to_owned()
     };
-    let whole = [0.0, 0.25, 0.6, 1.0, 1.5, 2.0, 2.5, 3.0, 5.0, 9.0].map(|spare| job(24, 1, spare, &[(20_011, "1")]));
+    let whole =
+        [0.0, 0.25, 0.6, 1.0, 1.5, 2.0, 2.5, 3.0, 5.0, 9.0].map(|spare| job(24, 1, spare, &[(20_011, "1")]));
     let others = [
         job(300, 8, 2.0, &[(90_001, "1")]),
         job(10, 1, 2.0, &MIXTURE),
@@ -184,7 +188,11 @@ fn slices_never_change() {
         even_job(240, 1_000_000, 2.0),
     ];
     let digests = Vec::from_iter(whole.into_iter().chain(others).map(digest)).join(" ");
-    assert_eq!(digests, "PINNED");
+    assert_eq!(
+        digests,
+        "9e7c3658 e59c8040 ac304e28 c6102411 43b3fcea 097c8882 8358d616 b3b2e58d d86050d4 102ac385 \
+         d86012fa 11c4cac0 99e4bc8f 4585e590 85ef363f b3134d0c"
+    );
 }
 
 #[test]

@@ -155,8 +155,12 @@ impl JobFlags {
     /// Fails if the flags contradict each other.
     pub fn check(&self) -> Result<()> {
         match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
-            Some(SchemeKind::Grid) => bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take"),
-            Some(scheme) => bail!("--scheme {scheme} has no readers; leave out --readers, or use grid or uncoded"),
+            Some(SchemeKind::Grid) => {
+                bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take")
+            }
+            Some(scheme) => {
+                bail!("--scheme {scheme} has no readers; leave out --readers, or use grid or uncoded")
+            }
             None => Ok(()),
         }
     }
@@ -180,7 +184,7 @@ impl JobFlags {
     /// The same flags for a job that may have a record. It keeps its scheme unless one is named.
     pub fn resuming(&self, recorded: Option<SchemeKind>) -> Self {
         let recorded = recorded.filter(|scheme| self.schemes().contains(scheme));
- Self { scheme: self.scheme.or(recorded), ..self.clone() }
+        Self { scheme: self.scheme.or(recorded), ..self.clone() }
     }
 
     pub fn spec(&self, manifest: &Manifest) -> JobSpec {
@@ -191,7 +195,8 @@ impl JobFlags {
             spare: self.spare,
             sizes,
             corpus,
-            classes: manifest.classes(), grid: self.grid.spec(self.seed),
+            classes: manifest.classes(),
+            grid: self.grid.spec(self.seed),
         }
     }
 
@@ -219,7 +224,8 @@ impl JobFlags {
             bits_per_second: self.rate,
             loss,
             repair: self.repair,
-            multicast: (self.transport == Transport::Multicast).then(|| self.multicast(spec.scheme, spec.id())),
+            multicast: (self.transport == Transport::Multicast)
+                .then(|| self.multicast(spec.scheme, spec.id())),
             peers: (self.transport == Transport::Peers)
                 .then_some(PeerSettings { bits_per_second: self.peer_rate }),
         }
@@ -253,7 +259,11 @@ impl JobFlags {
         flags.extend(self.scheme.map(|scheme| ("--scheme", scheme.to_string())));
         flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
         flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
-        flags.into_iter().flat_map(|(flag, value)| [flag.to_owned(), value]).chain(self.grid.to_args()).collect()
+        flags
+            .into_iter()
+            .flat_map(|(flag, value)| [flag.to_owned(), value])
+            .chain(self.grid.to_args())
+            .collect()
     }
 }
 
@@ -268,7 +278,7 @@ pub struct CorpusFlags {
     selection: SelectionFlags,
     /// Generate this many samples of incompressible content
     #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude"])]
-    pub samples: Option<u32>,
+    pub samples: Option<u64>,
     /// Their mean size
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     pub sample_size: Option<u64>,

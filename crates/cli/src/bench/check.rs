@@ -10,7 +10,13 @@ use reshuffle_plan::{
 use super::trainer::Checksum;
 
 /// `corpus` is the checksum of all training samples.
-pub fn epoch(spec: &JobSpec, manifest: &Manifest, corpus: Checksum, epoch: Epoch, slices: &[Checksum]) -> Result<()> {
+pub fn epoch(
+    spec: &JobSpec,
+    manifest: &Manifest,
+    corpus: Checksum,
+    epoch: Epoch,
+    slices: &[Checksum],
+) -> Result<()> {
     let (workers, mut expected) = (slices.len() as u64, corpus);
     let mut lengths = corpus.samples / workers..=corpus.samples / workers + 1;
     if let Some(settings) = &spec.grid {

@@ -5,7 +5,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
-use reshuffle_plan::{Checkpoint, Epoch, JobId, Membership, Rest, grid::{Dealing, Grid}};
+use reshuffle_plan::{
+    Checkpoint, Epoch, JobId, Membership, Rest,
+    grid::{Dealing, Grid},
+};
 use reshuffle_program::flags;
 use reshuffle_program::pinning::ManifestPlace;
 

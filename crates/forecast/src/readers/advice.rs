@@ -50,7 +50,10 @@ pub fn ring_link_bytes(job: &Job) -> Option<u64> {
 /// Why the job may send more than half of what uncoded delivery would, if it may.
 pub(crate) fn caveat(job: &Job) -> Option<Caveat> {
     let (spec, settings) = (&job.spec, job.spec.grid.as_ref()?);
-    if spec.scheme != SchemeKind::Grid || matches!(job.transport, Transport::Peers) || job.members.count() == 1 {
+    if spec.scheme != SchemeKind::Grid
+        || matches!(job.transport, Transport::Peers)
+        || job.members.count() == 1
+    {
         return None;
     }
     // The global pool would leave a thread for each core behind, in processes that run for months.
@@ -81,9 +84,11 @@ pub(crate) fn weak_shuffle(spec: &JobSpec) -> Option<Warning> {
         steps += lot.rows();
         bands += lot.bands().len() as f64 * f64::min(1.0, lot.content().weight.as_f64() / rounds);
     }
-    let is_cut = grid.lots().iter().map(|lot| lot.content()).any(|content| {
-        content.arrangement == Arrangement::Scattered && content.weight.as_f64() < rounds
-    });
+    let is_cut = grid
+        .lots()
+        .iter()
+        .map(|lot| lot.content())
+        .any(|content| content.arrangement == Arrangement::Scattered && content.weight.as_f64() < rounds);
     let few_bands = (is_cut && bands < LEAST_BANDS_A_ROUND).then_some(Warning::FewBands { bands });
     few_bands.or((steps < LEAST_STEPS && grid.readers() > 1).then_some(Warning::FewSteps { steps }))
 }

@@ -45,7 +45,8 @@ impl Bands<'_> {
         let (job, workers) = (self.job, f64::from(self.job.members.count()));
         let stretches = self.grid.stretches(epoch);
         let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
-        let (moved_bytes, _) = self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
+        let (moved_bytes, _) =
+            self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
         let kept = |it: &Stretch| if it.tick == 0 { 0.0 } else { self.room.kept_of(self.grid.band(it.band)) };
         let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
         if let Transport::Peers = job.transport {
@@ -62,8 +63,12 @@ impl Bands<'_> {
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }
         let share = self.room.greatest_share();
-        let load =
-            Load { link: traffic.link, port: traffic.port, peers: peer_bytes * share, disk: written_bytes * share };
+        let load = Load {
+            link: traffic.link,
+            port: traffic.port,
+            peers: peer_bytes * share,
+            disk: written_bytes * share,
+        };
         let (period_s, bottleneck) = load.period(job);
         Figures {
             link_bytes: traffic.link.round() as u64,

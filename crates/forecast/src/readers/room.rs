@@ -31,7 +31,8 @@ impl Room {
         let by_default = (settings.unread_slices() + job.spec.spare) * epoch_bytes;
         let budget_bytes = job.disk.map_or(by_default, |disk| disk as f64 / greatest_share);
         let sources = settings.sources_of(&job.spec.sizes);
-        let mut room = Self { kept: vec![1.0; sources.len()], greatest_share, budget_bytes, layout_bytes: None };
+        let mut room =
+            Self { kept: vec![1.0; sources.len()], greatest_share, budget_bytes, layout_bytes: None };
         if let Transport::Peers = job.transport {
             let mut left = budget_bytes - (settings.unread_slices() + IN_TRANSIT / rounds) * epoch_bytes;
             let mut by_weight = Vec::from_iter(sources.into_iter().zip(&mut room.kept));
@@ -72,6 +73,7 @@ impl Room {
 /// The disk that a band takes, for each of its bytes.
 fn copies(band: Band, rounds: f64) -> f64 {
     let (shape, read) = (band.shape(), band.lot().content().weight.as_f64() / rounds);
-    let [full, idle] = [shape.disk().full, shape.disk().idle].map(|it| f64::from(it) / f64::from(shape.rows()));
+    let [full, idle] =
+        [shape.disk().full, shape.disk().idle].map(|it| f64::from(it) / f64::from(shape.rows()));
     idle + read.min(1.0) * (full - idle) + (read - 1.0).max(0.0)
 }

@@ -18,7 +18,8 @@ impl Bands<'_> {
         let (all_bytes, readers) = (ticks.iter().map(|it| bytes(it)).sum::<f64>(), self.grid.readers());
         let (mut meter, mut traffic, mut owed) = (TrafficMeter::new(self.job), Traffic::default(), 0.5);
         for stretch in ticks {
-            let due = SAMPLED_BRAIDS * f64::max(bytes(stretch) / all_bytes.max(1.0), 1.0 / ticks.len() as f64);
+            let due =
+                SAMPLED_BRAIDS * f64::max(bytes(stretch) / all_bytes.max(1.0), 1.0 / ticks.len() as f64);
             owed += due.min(1.0);
             if owed < 1.0 {
                 continue;
@@ -39,10 +40,12 @@ impl Bands<'_> {
         if tick == 0 {
             return (0..band.shape().rows()).filter_map(|row| self.fill(band, row, braid)).collect();
         }
-        let times = band.shape().packets().chunk_by(|one, other| one.0 == other.0).map(|packets| packets[0].0);
+        let times =
+            band.shape().packets().chunk_by(|one, other| one.0 == other.0).map(|packets| packets[0].0);
         let stays = |block: &Broadcast| {
             let keeper = || self.grid.reader_of(block.samples[0], tick - 1).map(|it| self.dealing.worker(it));
-            band.lot().content().arrangement == Arrangement::Independent && keeper() == Some(block.receivers[0])
+            band.lot().content().arrangement == Arrangement::Independent
+                && keeper() == Some(block.receivers[0])
         };
         times.filter_map(|now| self.packets(band, tick, now, braid)).filter(|block| !stays(block)).collect()
     }
@@ -52,7 +55,11 @@ impl Bands<'_> {
         let (sample, shape) = (band.sample(0, row, reader)?, band.shape());
         let copies = Tick::from((shape.disk().full + row) / shape.rows());
         let readers = (0..copies).filter_map(|tick| self.grid.reader_of(sample, tick));
-        Some(Broadcast { samples: [sample][..].into(), packets: [1][..].into(), ..self.addressed_to(readers) })
+        Some(Broadcast {
+            samples: [sample][..].into(),
+            packets: [1][..].into(),
+            ..self.addressed_to(readers)
+        })
     }
 
     /// All that a braid sends at one time.
@@ -68,7 +75,8 @@ impl Bands<'_> {
                 block.samples.push(sample);
             }
         }
-        let packets = at(shape.packets(), now).map(|roles| bits(roles).map(|it| bit_of_role[it]).sum::<Mask>());
+        let packets =
+            at(shape.packets(), now).map(|roles| bits(roles).map(|it| bit_of_role[it]).sum::<Mask>());
         block.packets.extend(packets.filter(|&packet| packet != 0));
         (!block.packets.is_empty()).then_some(block)
     }

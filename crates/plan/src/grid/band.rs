@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::{BandIx, Lot, Phase, Reader, Role, Shape, Tick, lot::Purpose};
-use crate::{Permutation, RandomKey, SampleId};
+use crate::{Permutation, Place, RandomKey, SampleId};
 
 /// Keys of casts are numbered by role, and from here on come those of seats that are drawn afresh.
 const FIRST_SEAT_KEY: usize = 32;
@@ -60,7 +60,7 @@ impl<'a> Band<'a> {
     }
 
     /// Who gets this place of the lot in this tick.
-    pub(super) fn reader_at(&self, tick: Tick, place: u32) -> Reader {
+    pub(super) fn reader_at(&self, tick: Tick, Place(place): Place) -> Reader {
         let (within, rows) = (place - self.places().start, self.shape.rows());
         let (braids, Phase { role, seat, .. }) = self.delivering(tick, within % rows);
         braids.reader(seat, braids.cast(role).inverse(within / rows))
@@ -103,7 +103,7 @@ impl Braids<'_> {
     /// The sample in this slot of the role's row. `None` for a hole.
     pub fn in_slot(&self, role: Role, slot: u32) -> Option<SampleId> {
         let place = self.band.places().start + slot * self.band.shape.rows() + self.row(role);
-        self.band.lot.sample_at(self.start as Tick, place)
+        self.band.lot.sample_at(self.start as Tick, Place(place))
     }
 
     /// Who has this seat of the braid.

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{Band, BandIx, Shape, Tick, Weight};
-use crate::{Epoch, Permutation, RandomKey, SampleId};
+use crate::{Epoch, Permutation, Place, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
 const TICKS: u128 = 1 << 62;
@@ -122,15 +122,15 @@ impl Lot {
     }
 
     /// `None` for a hole. Only an independent lot looks at the tick.
-    pub(super) fn sample_at(&self, tick: Tick, place: u32) -> Option<SampleId> {
+    pub(super) fn sample_at(&self, tick: Tick, Place(place): Place) -> Option<SampleId> {
         let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
         let from_the_end = self.of_places.size() - rank;
         self.content.ids.end.checked_sub(from_the_end.into()).filter(|id| self.content.ids.contains(id))
     }
 
-    pub(super) fn place_of(&self, tick: Tick, sample: SampleId) -> u32 {
+    pub(super) fn place_of(&self, tick: Tick, sample: SampleId) -> Place {
         let rank = self.of_places.size() - (self.content.ids.end - sample) as u32;
-        self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank))
+        Place(self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank)))
     }
 
     fn scatter(&self, tick: Tick) -> Option<Permutation> {

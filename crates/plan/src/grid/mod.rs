@@ -64,8 +64,7 @@ impl Grid {
         let settings = spec.grid.as_ref().expect("the job has readers");
         let &GridSpec { readers, rounds, order_seed, .. } = settings;
         let (order_key, sizes) = (RandomKey::new(order_seed, "grid order"), spec.sizes.uncompressed());
-        let mut grid =
-            Self { readers, rounds, order_key, sizes: spec.sizes.clone(), lots: Vec::new() };
+        let mut grid = Self { readers, rounds, order_key, sizes: spec.sizes.clone(), lots: Vec::new() };
         // Sources share the disk only with those that joined with them, or growth would change old slices.
         let (sources, mut copies) = (settings.sources_of(&sizes), Vec::new());
         for joined in sources.chunk_by(|(one, _), (other, _)| one.added_at.or(other.added_at).is_none()) {
@@ -79,7 +78,8 @@ impl Grid {
                 false => Arrangement::BySize,
             };
             for ids in spec::cut_into_lots(ids) {
-                let content = Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
+                let content =
+                    Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
                 grid.add_lot(spec.seed, content, &sizes, copies[source]);
             }
         }
@@ -139,7 +139,12 @@ impl Grid {
         for lot in &self.lots {
             for (round, parts) in (0..).zip(lot.read_in(epoch, self.rounds)) {
                 for (pass, rows) in parts {
-                    let stretch = |(band, rows): (Band, _)| Stretch { round, band: band.index(), tick: pass.tick, rows };
+                    let stretch = |(band, rows): (Band, _)| Stretch {
+                        round,
+                        band: band.index(),
+                        tick: pass.tick,
+                        rows,
+                    };
                     stretches.extend(pass.bands(rows).map(stretch));
                 }
             }
@@ -157,6 +162,6 @@ impl Grid {
     pub fn reader_of(&self, sample: SampleId, tick: Tick) -> Option<Reader> {
         let lot = self.lots.get(self.lots.partition_point(|lot| lot.content().ids.end <= sample))?;
         let place = lot.place_of(tick, sample);
-        Some(lot.band_with(place / self.readers).reader_at(tick, place))
+        Some(lot.band_with(place.0 / self.readers).reader_at(tick, place))
     }
 }

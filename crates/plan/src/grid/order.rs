@@ -37,12 +37,14 @@ struct Round<'a> {
 
 impl<'a> Order<'a> {
     pub(super) fn new(grid: &'a Grid, epoch: Epoch) -> Self {
-        let mut read = Vec::from_iter(grid.lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
+        let mut read =
+            Vec::from_iter(grid.lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
         let mut first_step = 0;
         let round = |round: u32| {
             let lots = Vec::from_iter(read.iter_mut().flat_map(Iterator::next));
             let rows = lots.iter().map(|parts| parts.iter().map(|(_, rows)| rows.len() as u32).sum());
-            let (pattern, key) = (Pattern::new(rows.collect()), grid.order_key.with(epoch).with(round.into()));
+            let (pattern, key) =
+                (Pattern::new(rows.collect()), grid.order_key.with(epoch).with(round.into()));
             let steps = first_step..first_step + pattern.rows.iter().sum::<u32>();
             first_step = steps.end;
             Round { steps, key, entries: Permutation::new(key.named("entry"), grid.readers), pattern, lots }

@@ -74,7 +74,8 @@ impl Seat {
             let with_own = coming.with(at(&self.own, now));
             let needs_own = |mask: Mask| !coming.has(mask ^ want);
             let fitting = reach.masks().filter(|&mask| with_own.has(mask ^ want));
-            let rank = |&mask: &Mask| (mask != 0, mask != want, !known.contains(&mask), needs_own(mask), mask);
+            let rank =
+                |&mask: &Mask| (mask != 0, mask != want, !known.contains(&mask), needs_own(mask), mask);
             if let Some(best) = fitting.min_by_key(rank) {
                 kept.extend((best != 0).then_some(best));
                 kept.extend(at(&self.own, now).filter(|_| needs_own(best)));

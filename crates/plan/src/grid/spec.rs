@@ -44,14 +44,19 @@ pub enum GridError {
     Rounds,
     #[error("{0} samples are more than the 16 billion that a job can have; pack several into each sample")]
     TooManySamples(u64),
-    #[error("each reader would read over {} samples an epoch; give at least --readers {least}", GridSpec::MAX_STEPS)]
+    #[error(
+        "each reader would read over {} samples an epoch; give at least --readers {least}",
+        GridSpec::MAX_STEPS
+    )]
     TooFewReaders { least: u64 },
     #[error("some epochs would have no sample at all; raise --repeat, or give fewer --readers")]
     EmptyEpochs,
     #[error("the sources do not add up to the corpus")]
     Sources,
-    #[error("each worker needs a reader, and --readers {readers} is fewer than {workers} workers; use fewer workers, or \
-             begin a job with more readers")]
+    #[error(
+        "each worker needs a reader, and --readers {readers} is fewer than {workers} workers; use fewer workers, or \
+             begin a job with more readers"
+    )]
     TooManyWorkers { readers: u32, workers: u32 },
 }
 
@@ -85,7 +90,8 @@ impl GridSpec {
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;
         let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {
-            let has_a_row = |lot: Range<_>| source.weight.times(u64::div_ceil(lot.end - lot.start, readers)) > 0;
+            let has_a_row =
+                |lot: Range<_>| source.weight.times(u64::div_ceil(lot.end - lot.start, readers)) > 0;
             source.added_at.is_none() && cut_into_lots(ids.clone()).any(has_a_row)
         };
         require(sources.iter().any(is_always_read), GridError::EmptyEpochs)
@@ -105,7 +111,8 @@ impl GridSpec {
     pub fn sources_of(&self, sizes: &SizeProfile) -> Vec<(Source, Range<SampleId>)> {
         let whole =
             Source { name: String::new(), samples: sizes.samples(), weight: Weight::ONE, added_at: None };
-        let (sources, mut end) = (if self.sources.is_empty() { vec![whole] } else { self.sources.clone() }, 0);
+        let (sources, mut end) =
+            (if self.sources.is_empty() { vec![whole] } else { self.sources.clone() }, 0);
         let with_ids = |source: Source| {
             let first = end;
             end = source.samples.saturating_add(first);
@@ -151,7 +158,10 @@ impl GridKey {
     pub fn as_last_flags(key: Option<Self>) -> String {
         let Some(Self { readers, rounds, weights }) = key else { return String::new() };
         let rounds = if rounds > 1 { format!(" --rounds {rounds}") } else { String::new() };
-        format!(" --readers {readers}{rounds}{}", if weights.is_some() { ", and its own --repeat" } else { "" })
+        format!(
+            " --readers {readers}{rounds}{}",
+            if weights.is_some() { ", and its own --repeat" } else { "" }
+        )
     }
 }
 

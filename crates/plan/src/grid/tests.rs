@@ -32,7 +32,9 @@ impl Disks {
         let shape = band.shape();
         for now in shape.life().rev() {
             let start = tick as i64 - i64::from(now);
-            for (number, braid) in (0..shape.seats().len()).flat_map(|it| (0..READERS).map(move |braid| (it, braid))) {
+            for (number, braid) in
+                (0..shape.seats().len()).flat_map(|it| (0..READERS).map(move |braid| (it, braid)))
+            {
                 let (braids, seat) = (band.braids(start), &shape.seats()[number]);
                 let reader = braids.reader(number, braid);
                 assert_eq!(braids.braid(number, reader), braid);
@@ -40,7 +42,8 @@ impl Disks {
                     true => Vec::from_iter(seat.fill(now).map(|(_, mask)| mask)),
                     false => Vec::from_iter(at(&seat.hears, now)),
                 };
-                let packet = |mask| (mask, bits(mask).fold(0, |all, role| all ^ payload(braids.member(role, braid))));
+                let packet =
+                    |mask| (mask, bits(mask).fold(0, |all, role| all ^ payload(braids.member(role, braid))));
                 let mut known = self.records.remove(&(reader, start, number)).unwrap_or_default();
                 known.extend(heard.into_iter().map(packet));
                 let entry = |mask| (reader, braids.row(role_of(mask)));
@@ -68,9 +71,12 @@ impl Disks {
 #[test]
 fn every_shape_decodes_from_a_fill_at_any_tick_within_its_disk() {
     for shape in Shape::all() {
-        for (first_tick, arrangement) in [(0, Arrangement::BySize), (1_000_000_000_000, Arrangement::Scattered)] {
+        for (first_tick, arrangement) in
+            [(0, Arrangement::BySize), (1_000_000_000_000, Arrangement::Scattered)]
+        {
             let ids = 5..u64::from(shape.rows() * READERS) + 2;
-            let content = Content { source: 0, ids: ids.clone(), weight: Weight::ONE, first_epoch: 0, arrangement };
+            let content =
+                Content { source: 0, ids: ids.clone(), weight: Weight::ONE, first_epoch: 0, arrangement };
             let lot = Lot::new(7, READERS, content, 0, [(shape, 1)].into_iter());
             let (band, mut disks) = (lot.band(0), Disks::default());
             for tick in first_tick..first_tick + shape.life().len() as u64 + 3 {

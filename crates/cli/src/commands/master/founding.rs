@@ -65,7 +65,8 @@ impl Indexer {
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
         thread::spawn(move || {
-            let spec_of = |manifest: Manifest| job.check_corpus(manifest.sizes()).map(|()| job.spec(&manifest));
+            let spec_of =
+                |manifest: Manifest| job.check_corpus(manifest.sizes()).map(|()| job.spec(&manifest));
             _ = done.send(span.in_scope(|| corpus.index()).map(|it| spec_of(it).map_err(|it| it.to_string())))
         });
         Ok(None)

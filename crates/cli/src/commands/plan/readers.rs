@@ -43,7 +43,9 @@ impl ReaderAdvice {
             advised_readers,
             readers,
             steps: Grid::new(&as_grid.spec).stretches(0).iter().map(|it| it.rows.len() as u32).sum(),
-            grid_link_bytes: under(SchemeKind::Grid, &|| Some(forecast(&as_grid, EPOCHS).ok()?.steady.link_bytes)),
+            grid_link_bytes: under(SchemeKind::Grid, &|| {
+                Some(forecast(&as_grid, EPOCHS).ok()?.steady.link_bytes)
+            }),
             ring_link_bytes: under(SchemeKind::Ring, &|| ring_link_bytes(&as_grid)),
         }
     }
@@ -55,13 +57,22 @@ impl fmt::Display for ReaderAdvice {
         match readers {
             None => write!(f, "For the same global batches on any machines, take --readers {advised}.")?,
             Some(readers) if readers == advised => write!(f, "--readers {readers} suits this job.")?,
-            Some(_) => write!(f, "We would take --readers {advised}: up to 8 a worker, with 120 steps or more.")?,
+            Some(_) => {
+                write!(f, "We would take --readers {advised}: up to 8 a worker, with 120 steps or more.")?
+            }
         }
         let readers = readers.unwrap_or(advised);
-        write!(f, "\nWith {readers} readers an epoch has {steps} steps, and a global batch is a multiple of {readers}.")?;
+        write!(
+            f,
+            "\nWith {readers} readers an epoch has {steps} steps, and a global batch is a multiple of {readers}."
+        )?;
         if let Some((grid, ring)) = self.grid_link_bytes.zip(self.ring_link_bytes) {
-            let (cheaper, [grid, ring]) = (if ring < grid { "ring" } else { "grid" }, [grid, ring].map(show_bytes));
-            write!(f, "\nIt then costs {grid} under grid, and about {ring} with no readers: {cheaper} is cheaper.")?;
+            let (cheaper, [grid, ring]) =
+                (if ring < grid { "ring" } else { "grid" }, [grid, ring].map(show_bytes));
+            write!(
+                f,
+                "\nIt then costs {grid} under grid, and about {ring} with no readers: {cheaper} is cheaper."
+            )?;
         }
         Ok(())
     }
