@@ -59,6 +59,7 @@ impl Job {
             sizes: SizeProfile::of((workers * slice_samples).into(), |_| sample_bytes),
             corpus: corpus.digest(),
             classes: Default::default(),
+            grid: None,
         };
         let members = Membership::numbered(workers as usize)?;
         let mut scheme = reshuffle_plan::scheme(&spec, &members);
