@@ -11,11 +11,12 @@
 //! same reason nothing here refuses a replay: one worker could push a window of counters past all that the
 //! true sender will ever use. What a datagram carries must be harmless when it is repeated.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub const VERSION: u8 = 1;
 pub const RECEIVER_COUNT_AT: usize = 1;
@@ -69,15 +70,25 @@ impl Key {
         let material = [&self.secret[..], &generation.to_be_bytes()].concat();
         let derived = blake3::derive_key("reshuffle multicast datagrams 1", &material);
         let key = UnboundKey::new(&AES_128_GCM, &derived[..16]).expect("that is 128 bits");
-        Cipher { generation, key: LessSafeKey::new(key) }
+        Cipher { generation, key: Arc::new(LessSafeKey::new(key)) }
     }
 }
 
 /// The cipher that was used last.
+#[derive(Clone, Debug)]
 struct Cipher {
     generation: u64,
-    key: LessSafeKey,
+    key: Arc<LessSafeKey>,
 }
+
+/// Under one [`Key`], the generation decides the cipher.
+impl PartialEq for Cipher {
+    fn eq(&self, other: &Self) -> bool {
+        self.generation == other.generation
+    }
+}
+
+impl Eq for Cipher {}
 
 impl Cipher {
     fn at(&mut self, counter: u64, key: &Key) -> &LessSafeKey {
@@ -115,26 +126,39 @@ impl Sealer {
     ) -> UnsealedBurst {
         let (key, first_counter) = (self.key.clone(), self.next_counter);
         self.next_counter += plaintexts.len().div_ceil(plaintext_bytes) as u64;
-        UnsealedBurst { key, first_counter, receivers: receivers.into(), plaintexts, plaintext_bytes }
+        self.cipher.at(first_counter, &key);
+        let cipher = self.cipher.clone();
+        UnsealedBurst { key, cipher, first_counter, receivers: receivers.into(), plaintexts, plaintext_bytes }
     }
 
     /// Appends one datagram to `out`.
     pub fn seal(&mut self, receivers: &[ReceiverId], plaintext: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.resize(start + plaintext.len() + overhead_bytes(receivers.len()), 0);
+        self.seal_into(receivers, plaintext, &mut out[start..]);
+    }
+
+    fn seal_into(&mut self, receivers: &[ReceiverId], plaintext: &[u8], datagram: &mut [u8]) {
         assert!(receivers.len() <= MAX_RECEIVERS, "so many receivers must be addressed as everybody");
-        let (start, counter) = (out.len(), self.next_counter);
+        let counter = self.next_counter;
         self.next_counter += 1;
-        out.extend([VERSION, receivers.len() as u8]);
-        out.extend(receivers.iter().flat_map(|receiver| receiver.to_be_bytes()));
-        out.extend(self.key.id);
-        out.extend(counter.to_be_bytes());
-        out.extend_from_slice(plaintext);
-        let (header, body) = out[start..].split_at_mut(header_bytes(receivers.len()));
-        let tag = self.cipher.at(counter, &self.key).seal_in_place_separate_tag(
+        let (header, body) = datagram.split_at_mut(header_bytes(receivers.len()));
+        let mut fields = &mut *header;
+        fields.put_slice(&[VERSION, receivers.len() as u8]);
+        receivers.iter().for_each(|&receiver| fields.put_u16(receiver));
+        fields.put_slice(&self.key.id);
+        fields.put_u64(counter);
+        let (cipher, (ciphertext, tag)) =
+            (self.cipher.at(counter, &self.key), body.split_at_mut(plaintext.len()));
+        let sealed = cipher.seal_out_of_place_scatter(
             nonce(counter),
             Aad::from(header),
-            body,
+            plaintext,
+            ciphertext,
+            &[],
+            tag,
         );
-        out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
+        sealed.expect("a datagram is far below the cipher's limit");
     }
 }
 
@@ -142,8 +166,9 @@ impl Sealer {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnsealedBurst {
     key: Key,
+    cipher: Cipher,
     first_counter: u64,
-    receivers: Vec<ReceiverId>,
+    receivers: SmallVec<[ReceiverId; 16]>,
     plaintexts: Bytes,
     plaintext_bytes: usize,
 }
@@ -162,13 +187,15 @@ impl UnsealedBurst {
         self.plaintexts.len() + self.datagrams() * overhead_bytes(self.receivers.len())
     }
 
-    /// Appends the datagrams to `out`, end to end.
+    /// Replaces what `out` holds by the datagrams, end to end.
     pub fn seal(&self, out: &mut Vec<u8>) {
         let (key, next_counter) = (self.key.clone(), self.first_counter);
-        let mut sealer = Sealer { cipher: key.cipher_for(next_counter), key, next_counter };
-        out.reserve(self.sealed_bytes());
-        for plaintext in self.plaintexts.chunks(self.plaintext_bytes) {
-            sealer.seal(&self.receivers, plaintext, out);
+        let mut sealer = Sealer { cipher: self.cipher.clone(), key, next_counter };
+        out.resize(self.sealed_bytes(), 0);
+        for (plaintext, datagram) in
+            self.plaintexts.chunks(self.plaintext_bytes).zip(out.chunks_mut(self.datagram_bytes()))
+        {
+            sealer.seal_into(&self.receivers, plaintext, datagram);
         }
     }
 }
@@ -209,8 +236,8 @@ impl Opener {
         Self { key: key.clone(), cipher: key.cipher_for(0), receiver }
     }
 
-    /// Decrypts in place. After [`Rejected::Forged`], `datagram` may hold anything.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
+    /// Decrypts into `buffer`, which is grown if need be.
+    pub fn open<'a>(&mut self, datagram: &[u8], buffer: &'a mut Vec<u8>) -> Result<Opened<'a>, Rejected> {
         let &[version, count] = datagram.first_chunk().ok_or(Rejected::Truncated)?;
         if version != VERSION {
             return Err(Rejected::UnknownVersion(version));
@@ -218,7 +245,7 @@ impl Opener {
         if datagram.len() < overhead_bytes(count.into()) {
             return Err(Rejected::Truncated);
         }
-        let (header, body) = datagram.split_at_mut(header_bytes(count.into()));
+        let (header, body) = datagram.split_at(header_bytes(count.into()));
         let (rest, counter) = header.split_last_chunk().expect("the length was checked");
         let (rest, key_id) = rest.split_last_chunk().expect("the length was checked");
         let (receivers, _) = rest[RECEIVERS_AT..].as_chunks();
@@ -229,9 +256,12 @@ impl Opener {
             return Err(Rejected::OtherKey);
         }
         let counter = u64::from_be_bytes(*counter);
+        let (ciphertext, tag) = body.split_at(body.len() - TAG_BYTES);
+        buffer.resize(buffer.len().max(ciphertext.len()), 0);
+        let (cipher, plaintext) = (self.cipher.at(counter, &self.key), &mut buffer[..ciphertext.len()]);
         let opened =
-            self.cipher.at(counter, &self.key).open_in_place(nonce(counter), Aad::from(&*header), body);
-        Ok(Opened { counter, plaintext: opened.map_err(|_| Rejected::Forged)? })
+            cipher.open_separate_gather(nonce(counter), Aad::from(header), ciphertext, tag, plaintext);
+        opened.map(|()| Opened { counter, plaintext }).map_err(|_| Rejected::Forged)
     }
 }
 
@@ -258,16 +288,25 @@ mod tests {
         let mut sealer = Sealer::new([1; 20]);
         let mut opener = Opener::new(sealer.key(), 0x0203);
         for (counter, receivers) in (0..).zip([&[9, 0x0203][..], &[]]) {
-            let mut datagram = sealed(&mut sealer, receivers);
+            let datagram = sealed(&mut sealer, receivers);
             assert_eq!(datagram.len(), PLAINTEXT.len() + overhead_bytes(receivers.len()));
-            assert_eq!(opener.open(&mut datagram), Ok(Opened { counter, plaintext: PLAINTEXT }));
+            assert_eq!(opener.open(&datagram, &mut Vec::new()), Ok(Opened { counter, plaintext: PLAINTEXT }));
         }
-        assert_eq!(opener.open(&mut sealed(&mut sealer, &[0x0102, 0x0304])), Err(Rejected::ForOthers));
-        assert_eq!(opener.open(&mut sealed(&mut Sealer::new([2; 20]), &[])), Err(Rejected::OtherKey));
+        assert_eq!(
+            opener.open(&sealed(&mut sealer, &[0x0102, 0x0304]), &mut Vec::new()),
+            Err(Rejected::ForOthers)
+        );
+        assert_eq!(
+            opener.open(&sealed(&mut Sealer::new([2; 20]), &[]), &mut Vec::new()),
+            Err(Rejected::OtherKey)
+        );
 
         let mut same_id = [2; 20];
         same_id[..KEY_ID_BYTES].fill(1);
-        assert_eq!(opener.open(&mut sealed(&mut Sealer::new(same_id), &[])), Err(Rejected::Forged));
+        assert_eq!(
+            opener.open(&sealed(&mut Sealer::new(same_id), &[]), &mut Vec::new()),
+            Err(Rejected::Forged)
+        );
     }
 
     #[test]
@@ -277,10 +316,10 @@ mod tests {
         for bit in 0..datagram.len() * 8 {
             let mut damaged = datagram.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(opener.open(&mut damaged).is_err(), "bit {bit}");
+            assert!(opener.open(&damaged, &mut Vec::new()).is_err(), "bit {bit}");
         }
         for length in 0..datagram.len() {
-            assert!(opener.open(&mut datagram[..length].to_vec()).is_err(), "{length} bytes");
+            assert!(opener.open(&datagram[..length], &mut Vec::new()).is_err(), "{length} bytes");
         }
     }
 
@@ -288,12 +327,14 @@ mod tests {
     fn the_cipher_changes_as_the_counter_runs_and_late_datagrams_still_open() {
         let mut sealer = Sealer::new([1; 20]);
         sealer.next_counter = DATAGRAMS_A_CIPHER - 1;
-        let [mut before, mut after] = [(); 2].map(|()| sealed(&mut sealer, &[]));
+        let [before, after] = [(); 2].map(|()| sealed(&mut sealer, &[]));
         let (old, start) = (sealer.key().cipher_for(0).key, header_bytes(0));
         let aad = Aad::from(&after[..start]);
         assert!(old.open_in_place(nonce(DATAGRAMS_A_CIPHER), aad, &mut after[start..].to_vec()).is_err());
         let mut opener = Opener::new(sealer.key(), 7);
-        assert!(opener.open(&mut after).is_ok() && opener.open(&mut before).is_ok());
+        assert!(
+            opener.open(&after, &mut Vec::new()).is_ok() && opener.open(&before, &mut Vec::new()).is_ok()
+        );
     }
 
     #[test]
@@ -301,13 +342,13 @@ mod tests {
         let mut sealer = Sealer::new([1; 20]);
         let mut opener = Opener::new(sealer.key(), 7);
         let [first, second] = [(); 2].map(|()| sealer.prepare(&[7], PLAINTEXT.into(), 6));
-        let mut counters = vec![opener.open(&mut sealed(&mut sealer, &[])).unwrap().counter];
+        let mut counters = vec![opener.open(&sealed(&mut sealer, &[]), &mut Vec::new()).unwrap().counter];
         for burst in [second, first] {
             let mut datagrams = Vec::new();
             burst.seal(&mut datagrams);
             assert_eq!(datagrams.len(), burst.sealed_bytes());
             let each = datagrams.chunks_mut(burst.datagram_bytes());
-            counters.extend(each.map(|datagram| opener.open(datagram).unwrap().counter));
+            counters.extend(each.map(|datagram| opener.open(datagram, &mut Vec::new()).unwrap().counter));
         }
         assert_eq!(counters, [6, 3, 4, 5, 0, 1, 2]);
     }
@@ -315,7 +356,10 @@ mod tests {
     #[test]
     fn a_later_version_is_not_taken_for_damage() {
         let mut opener = Opener::new(Sealer::new([1; 20]).key(), 7);
-        assert_eq!(opener.open(&mut [VERSION + 1, 0]), Err(Rejected::UnknownVersion(VERSION + 1)));
+        assert_eq!(
+            opener.open(&[VERSION + 1, 0], &mut Vec::new()),
+            Err(Rejected::UnknownVersion(VERSION + 1))
+        );
     }
 
     #[test]

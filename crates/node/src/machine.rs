@@ -85,16 +85,17 @@ pub enum Action {
     /// [`Listening`](reshuffle_wire::peer::Listening), and another whenever the node's address has changed.
     Listen(LinkId),
     /// Opens the node's multicast sockets, in place of any before. The link's first message is a
-    /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and each later one is a datagram.
+    /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and at a worker each later one is a datagram.
     OpenMulticast {
         link: LinkId,
         socket: MulticastSocket,
     },
-    /// Datagrams to be sealed and sent. Any may be lost, repeated or late.
+    /// Datagrams to be sealed and sent to their groups. Any may be lost, repeated or late. The link answers with
+    /// [`Sent`](reshuffle_wire::multicast::SocketReport::Sent), for batches in any order.
     Multicast {
         link: LinkId,
-        group: Ipv4Addr,
-        burst: UnsealedBurst,
+        batch: u64,
+        bursts: Vec<(Ipv4Addr, UnsealedBurst)>,
     },
 }
 

@@ -158,7 +158,7 @@ impl FetchServer {
             return None;
         }
         let mut bytes = 0;
-        match self.queue.pop_ready()? {
+        match self.queue.pop_ready(now)? {
             (id, Answer::End) => self.end(id, transport, out),
             _ if room == Room::Closed => {}
             (id, Answer::Samples(burst)) => {
@@ -168,7 +168,7 @@ impl FetchServer {
         }
         // An end needs no room and no turn. Until it comes, a worker that has lost the samples cannot ask again.
         while let Some(&(id, Answer::End)) = self.queue.first_ready() {
-            self.queue.pop_ready();
+            self.queue.pop_ready(now);
             self.end(id, transport, out);
         }
         Some(bytes)

@@ -24,6 +24,7 @@ mod read_errors;
 mod relay_transport;
 mod repair;
 mod stream;
+mod throughput;
 mod transport;
 mod unicast;
 mod watchdog;

@@ -4,18 +4,25 @@
 //! waiting -> with the pool -> ready
 //! ```
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
+use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SizeProfile;
 
 use super::{
     batch::Batch,
     fair_queue::FairQueue,
     pool::{Task, TaskPool},
+    throughput::Throughput,
 };
 
-/// Encoding pauses while this much is ready, unless the pool asks for a longer lead.
-const READY_BYTES: u64 = 16 << 20;
+/// Encoding pauses while what is ready would last so long, within these bounds.
+const READY_FOR: Duration = ms(5);
+const MIN_READY_BYTES: u64 = 16 << 20;
+const MAX_READY_BYTES: u64 = 128 << 20;
+/// Where reads are slow to come, it runs so far ahead of the link, if that is more than the pool asks for.
+const LEAD: Duration = ms(200);
+const MAX_LEAD_BYTES: u64 = 768 << 20;
 
 pub struct SendQueue<T> {
     waiting: VecDeque<Batch>,
@@ -25,6 +32,7 @@ pub struct SendQueue<T> {
     /// Each with the memory that it takes.
     ready: FairQueue<(T, u64)>,
     ready_bytes: u64,
+    sent: Throughput,
 }
 
 impl<T> SendQueue<T> {
@@ -36,6 +44,7 @@ impl<T> SendQueue<T> {
             encoding_bytes: 0,
             ready: FairQueue::new(urgent_in_a_row),
             ready_bytes: 0,
+            sent: Throughput::default(),
         }
     }
 
@@ -58,8 +67,13 @@ impl<T> SendQueue<T> {
 
     /// Whether the pool should be given another batch.
     pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
-        (self.ready_bytes < READY_BYTES && self.encoding < pool.width())
-            || self.ready_bytes + self.encoding_bytes < pool.lead_bytes()
+        let max_ready_bytes = self.sent.bytes_in(READY_FOR).clamp(MIN_READY_BYTES, MAX_READY_BYTES);
+        let lead_bytes = match pool.lead_bytes() {
+            0 => 0,
+            least => self.sent.bytes_in(LEAD).min(MAX_LEAD_BYTES).max(least),
+        };
+        (self.ready_bytes < max_ready_bytes && self.encoding < pool.width())
+            || self.ready_bytes + self.encoding_bytes < lead_bytes
     }
 
     /// Gives the pool as many of the waiting batches as there is room for.
@@ -96,9 +110,10 @@ impl<T> SendQueue<T> {
         self.ready.urgent_is_next()
     }
 
-    pub fn pop_ready(&mut self) -> Option<T> {
+    pub fn pop_ready(&mut self, now: Time) -> Option<T> {
         let (item, bytes) = self.ready.pop()?;
         self.ready_bytes -= bytes;
+        self.sent.count(now, bytes);
         Some(item)
     }
 

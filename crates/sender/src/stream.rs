@@ -132,7 +132,7 @@ impl StreamSender {
         if !transport.has_room_for_stream() {
             return None;
         }
-        let (chunk, burst) = self.queue.pop_ready()?;
+        let (chunk, burst) = self.queue.pop_ready(now)?;
         let bytes = burst.frames.len();
         transport.send_stream(now, chunk, burst, serial, out);
         Some(bytes)

@@ -43,6 +43,7 @@ const SAMPLES: u64 = 23;
 struct CountingCorpus {
     bytes: Vec<u8>,
     label: Label,
+    /// Of stripes, in however many pieces.
     reads: AtomicUsize,
     is_down: AtomicBool,
     /// These have changed in their first stripe.
@@ -62,7 +63,7 @@ impl Corpus for CountingCorpus {
         if self.is_down.load(Ordering::Relaxed) {
             return Err(ReadError::new(Recovery::Retry, "cannot read the corpus for now: an outage"));
         }
-        self.reads.fetch_add(1, Ordering::Relaxed);
+        self.reads.fetch_add(offset.is_multiple_of(SAMPLE_BYTES / 2).into(), Ordering::Relaxed);
         into.copy_from_slice(&self.bytes[offset as usize..][..into.len()]);
         into[0] ^= u8::from(offset == 0 && self.damaged.lock().unwrap().contains(&label.sample));
         Ok(())

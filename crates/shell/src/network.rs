@@ -258,10 +258,7 @@ impl Network {
             match event.token() {
                 WAKER => {}
                 LISTENER | LISTENER_FOR_WORKERS => self.has_callers = true,
-                Token(link) => match self.multicast.as_mut().filter(|it| it.id.0 == link as u64) {
-                    Some(multicast) => multicast.note_readable(),
-                    None => self.links.note_event(LinkId(link as u64), event),
-                },
+                Token(link) => self.links.note_event(LinkId(link as u64), event),
             }
         }
         if self.has_callers {
@@ -393,7 +390,7 @@ impl Network {
     fn deliver_datagrams(&mut self, machine: &mut dyn Machine, now: Time) -> Result<(), Exit> {
         let Some(multicast) = &mut self.multicast else { return Ok(()) };
         let (link, mut messages) = (multicast.id, Vec::new());
-        multicast.read(self.poll.registry(), &mut messages);
+        multicast.read(&mut messages);
         for body in messages {
             self.traffic.received_bytes += body.len() as u64;
             machine.receive(now, link, body, &mut self.out);
@@ -466,7 +463,13 @@ impl Network {
         match socket {
             MulticastSocket::Send { port, ttl, group } => {
                 let address = self.listen_for_workers()?;
-                MulticastLink::sending(link, &interface, (group, port, ttl), address.to_string())
+                MulticastLink::sending(
+                    link,
+                    &interface,
+                    (group, port, ttl),
+                    address.to_string(),
+                    self.waker(),
+                )
             }
             MulticastSocket::Receive { port, groups, receiver } => {
                 MulticastLink::joining(link, interface, (groups, port, receiver), self.waker())
@@ -519,7 +522,6 @@ impl Network {
     /// Carries out all of the machine's actions, even those that follow an exit.
     fn carry_out(&mut self, now: Time) -> Result<(), Exit> {
         let (mut actions, mut outcome) = (std::mem::take(&mut self.out.actions), Ok(()));
-        let mut bursts = Vec::new();
         for action in actions.drain(..) {
             match action {
                 Action::Dial { link, address, peer } => self.dial(now, Dial { link, address, peer }),
@@ -543,18 +545,15 @@ impl Network {
                     self.multicast = Some(opened.unwrap_or_else(|error| MulticastLink::failed(link, error)));
                     self.multicast_socket = Some(socket);
                 }
-                Action::Multicast { link, group, burst } => {
-                    self.traffic.sent_bytes += burst.sealed_bytes() as u64;
-                    bursts.extend(self.multicast.as_ref().filter(|it| it.id == link).map(|_| (group, burst)));
+                Action::Multicast { link, batch, bursts } => {
+                    self.traffic.sent_bytes +=
+                        bursts.iter().map(|(_, it)| it.sealed_bytes() as u64).sum::<u64>();
+                    if let Some(multicast) = self.multicast.as_ref().filter(|it| it.id == link) {
+                        multicast.send(batch, bursts);
+                    }
                 }
                 Action::Exit(exit) => outcome = outcome.and(Err(exit)),
             }
-        }
-        // Workers ask for what could not be sent, as for any other loss.
-        if let Some(multicast) = self.multicast.as_ref().filter(|_| !bursts.is_empty())
-            && let Err(error) = multicast.send(&bursts)
-        {
-            self.warn_now_and_then(now, format_args!("cannot send multicast: {error}"));
         }
         // Handed back empty, for its memory.
         self.out.actions = actions;

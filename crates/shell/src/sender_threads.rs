@@ -31,21 +31,21 @@ impl SenderThreads {
     pub fn start(encoder: &Encoder, encoders: usize, waker: &Arc<Waker>) -> Self {
         let (done, finished) = unbounded();
         let (to_plan, plans) = unbounded::<Box<PlanTask>>();
-        spawn(plans, done.clone(), waker.clone(), |mut task| {
+        spawn("plan", plans, done.clone(), waker.clone(), |mut task| {
             task.run();
             Some(Task::Plan(task))
         });
         let (to_encode, batches) = unbounded();
         for _ in 0..encoders {
             let (mut encoder, again) = (encoder.clone(), to_encode.clone());
-            spawn(batches.clone(), done.clone(), waker.clone(), move |batch| {
+            spawn("encode", batches.clone(), done.clone(), waker.clone(), move |batch| {
                 encode(&mut encoder, batch, &again)
             });
         }
         let (to_fingerprint, lookups) = unbounded();
         for _ in 0..encoders.min(MOST_FINGERPRINT_THREADS) {
             let mut encoder = encoder.clone();
-            spawn(lookups.clone(), done.clone(), waker.clone(), move |mut task: Task| {
+            spawn("fingerprint", lookups.clone(), done.clone(), waker.clone(), move |mut task: Task| {
                 task.run(&mut encoder);
                 Some(task)
             });
@@ -56,13 +56,14 @@ impl SenderThreads {
 }
 
 /// Starts a thread that does `work` on each input, and wakes the event loop for each task that it finishes.
-fn spawn<T: Send + 'static>(
+pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
+    name: &str,
     inputs: Receiver<T>,
-    done: Sender<Task>,
+    done: Sender<Done>,
     waker: Arc<Waker>,
-    mut work: impl FnMut(T) -> Option<Task> + Send + 'static,
+    mut work: impl FnMut(T) -> Option<Done> + Send + 'static,
 ) {
-    thread::spawn(move || {
+    let thread = thread::Builder::new().name(name.into()).spawn(move || {
         for input in inputs {
             // A panic ends the process. A sender that lost a task would look healthy and never finish.
             let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));
@@ -72,6 +73,7 @@ fn spawn<T: Send + 'static>(
             }
         }
     });
+    thread.expect("cannot start a thread");
 }
 
 /// Gives a batch its turn. One that is read ahead holds no thread while it waits, and comes round `again`.
@@ -85,9 +87,9 @@ fn encode(encoder: &mut Encoder, mut batch: Box<Batch>, again: &Sender<Box<Batch
 }
 
 impl TaskPool for SenderThreads {
-    /// A few more than there are encoders, so that none idles while the event loop is busy.
+    /// More than there are encoders, so that none idles while the event loop is busy.
     fn width(&self) -> usize {
-        self.encoders + self.encoders.min(8)
+        self.encoders + self.encoders.min(32)
     }
 
     fn lead_bytes(&self) -> u64 {

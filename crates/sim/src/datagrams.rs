@@ -38,7 +38,16 @@ impl World {
         self.wake(host, self.now);
     }
 
-    pub fn multicast(&mut self, from: Host, group: Ipv4Addr, burst: &UnsealedBurst) -> Verdict {
+    pub fn multicast(&mut self, from: Host, batch: u64, bursts: &[(Ipv4Addr, UnsealedBurst)]) -> Verdict {
+        bursts.iter().try_for_each(|(group, burst)| self.multicast_burst(from, *group, burst))?;
+        if let Some(socket) = self.processes.get_mut(&from).and_then(|process| process.socket.as_mut()) {
+            socket.inbox.push_back(message::encode(&SocketReport::Sent { batch }).slice(LENGTH_BYTES..));
+            self.wake(from, self.now);
+        }
+        Ok(())
+    }
+
+    fn multicast_burst(&mut self, from: Host, group: Ipv4Addr, burst: &UnsealedBurst) -> Verdict {
         let mut datagrams = Vec::new();
         burst.seal(&mut datagrams);
         let (datagrams, datagram_bytes) = (Bytes::from(datagrams), burst.datagram_bytes());
@@ -124,7 +133,11 @@ impl World {
 pub fn opened(datagram: &[u8], secret: [u8; 20]) -> Option<Vec<u8>> {
     let receiver = ReceiverId::from_be_bytes(*datagram.get(RECEIVERS_AT..)?.first_chunk()?);
     Some(
-        Opener::new(&Key::from_bytes(secret), receiver).open(&mut datagram.to_vec()).ok()?.plaintext.to_vec(),
+        Opener::new(&Key::from_bytes(secret), receiver)
+            .open(datagram, &mut Vec::new())
+            .ok()?
+            .plaintext
+            .to_vec(),
     )
 }
 

@@ -324,7 +324,7 @@ impl World {
                     self.wake(host, self.now);
                 }
                 Action::OpenMulticast { link, socket } => self.open_multicast(host, link, socket),
-                Action::Multicast { group, burst, .. } => self.multicast(host, group, &burst)?,
+                Action::Multicast { batch, bursts, .. } => self.multicast(host, batch, &bursts)?,
                 Action::Close(link) => {
                     self.processes.entry(host).and_modify(|it| _ = it.socket.take_if(|it| it.link == link));
                     if let Some(&end) = self.processes[&host].ends.get(&link) {

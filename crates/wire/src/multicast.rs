@@ -65,7 +65,7 @@ impl Announcement {
     }
 }
 
-/// The first message on a node's link to its own multicast sockets. Datagrams follow it.
+/// A message on a node's link to its own multicast sockets. A worker gets one, and then datagrams.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SocketReport {
     /// Workers can dial `address`. The `secret` is fresh and random.
@@ -78,6 +78,10 @@ pub enum SocketReport {
         mtu: u16,
     },
     Failed(String),
+    /// The kernel has taken all of this batch of datagrams, or they were dropped.
+    Sent {
+        batch: u64,
+    },
 }
 
 impl Message for SocketReport {

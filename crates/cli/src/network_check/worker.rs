@@ -104,7 +104,7 @@ fn join(
     Ok((interface, receiver, joined))
 }
 
-fn receive(mut receiver: MulticastReceiver, tally: &Mutex<Tally>, stop: &AtomicBool) -> io::Result<()> {
+fn receive(receiver: MulticastReceiver, tally: &Mutex<Tally>, stop: &AtomicBool) -> io::Result<()> {
     while !stop.load(Ordering::Relaxed) {
         receiver.receive(CHECK_STOP_EVERY, |datagram| {
             tally.lock().expect("counting does not panic").add(datagram)
@@ -134,6 +134,7 @@ fn obey(
 
 struct Tally {
     opener: Opener,
+    plaintext: Vec<u8>,
     unheard_groups: BTreeSet<GroupIx>,
     /// The counters of recent datagrams, each at its remainder.
     recent: Vec<Option<u64>>,
@@ -145,6 +146,7 @@ impl Tally {
     fn new(invitation: &Invitation, name: &str) -> Self {
         Self {
             opener: Opener::new(&invitation.key, invitation.receiver),
+            plaintext: Vec::new(),
             unheard_groups: invitation.groups.joined_by(name).into_iter().collect(),
             recent: vec![None; RECENT_DATAGRAMS],
             stream_began: None,
@@ -153,9 +155,9 @@ impl Tally {
     }
 
     /// A datagram that is rejected counts as lost, if it was ours.
-    fn add(&mut self, datagram: &mut [u8]) {
+    fn add(&mut self, datagram: &[u8]) {
         let packet_bytes = (datagram.len() + IP_UDP_HEADER_BYTES) as u32;
-        let Ok(opened) = self.opener.open(datagram) else { return };
+        let Ok(opened) = self.opener.open(datagram, &mut self.plaintext) else { return };
         match Probe::read(opened.plaintext) {
             Some(Probe::Reach(group)) => {
                 self.counts.groups_heard += u32::from(self.unheard_groups.remove(&group))
@@ -194,8 +196,8 @@ mod tests {
             datagram
         });
         damaged[50] ^= 1;
-        for mut datagram in [second.clone(), first, second, damaged] {
-            tally.add(&mut datagram);
+        for datagram in [second.clone(), first, second, damaged] {
+            tally.add(&datagram);
         }
         assert_eq!((tally.counts.datagrams, tally.counts.duplicates), (2, 1));
     }

@@ -35,6 +35,8 @@ const MIN_LONG_QUEUE_BYTES: u64 = 1 << 20;
 const MAX_LONG_QUEUE_BYTES: u64 = 8 << 20;
 /// A queue is full when it is this many times as long.
 const FULL_PER_LONG: u64 = 8;
+/// One is being gathered, one crosses, and one is being acknowledged.
+const BATCHES_UNDER_WAY: u64 = 3;
 const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
 
 pub struct Workers {
@@ -46,6 +48,8 @@ pub struct Workers {
     /// What the queues come to when all are long. At twice this, links are cut for want of memory.
     all_queues_bytes: u64,
     max_long_queue_bytes: u64,
+    /// A worker may be told of so many bytes at once, and cannot acknowledge any before that.
+    batch_bytes: u64,
     /// As of the last check.
     is_congested: bool,
     check_at: Time,
@@ -92,6 +96,7 @@ impl Workers {
             loss_seed,
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
             max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
+            batch_bytes: 0,
             is_congested: false,
             check_at: Time::ZERO,
             unchecked_bytes: 0,
@@ -110,6 +115,11 @@ impl Workers {
     pub fn limit_queues(&mut self, full_bytes: u64) {
         self.max_long_queue_bytes =
             (full_bytes / FULL_PER_LONG).clamp(MIN_LONG_QUEUE_BYTES, MAX_LONG_QUEUE_BYTES);
+    }
+
+    /// Lengthens all queues for workers that hear of their blocks in batches of this size.
+    pub fn allow_for_batches(&mut self, batch_bytes: u64) {
+        self.batch_bytes = batch_bytes;
     }
 
     pub fn set_loss(&mut self, loss: Loss) {
@@ -192,7 +202,7 @@ impl Workers {
 
     /// Copies a burst to its receivers, and returns how many of them had a full queue.
     pub fn deliver(&mut self, now: Time, to: &Receivers, frames: &Bytes, out: &mut Outbox) -> u64 {
-        let full_bytes = FULL_PER_LONG * self.long_queue_bytes();
+        let full_bytes = self.full_queue_bytes();
         let mut overflows = 0;
         let mut deliver = |link: LinkId, worker: &mut WorkerQueue| {
             worker.sent_at = now;
@@ -223,14 +233,16 @@ impl Workers {
         match to {
             Receivers::Everybody => self.links(),
             Receivers::These(addresses) => {
-                addresses.iter().flat_map(|&address| self.links_at(address)).collect()
+                let mut links = Vec::with_capacity(addresses.len());
+                links.extend(addresses.iter().filter_map(|address| self.by_address.get(address)).flatten());
+                links
             }
         }
     }
 
     /// The receivers whose queues have room, and how many others there are.
     pub fn with_room(&self, to: &Receivers) -> (Vec<LinkId>, u64) {
-        let (full_bytes, mut links) = (FULL_PER_LONG * self.long_queue_bytes(), self.links_of(to));
+        let (full_bytes, mut links) = (self.full_queue_bytes(), self.links_of(to));
         let overflows = links.extract_if(.., |link| self.queues[link].queued_bytes() >= full_bytes).count();
         (links, overflows as u64)
     }
@@ -264,7 +276,7 @@ impl Workers {
 
     /// Whether queues that wait for disks are about to drop. As the master does, it leaves one worker in 32 behind.
     fn waits_for_disks(&self, now: Time) -> bool {
-        let half_full_bytes = FULL_PER_LONG / 2 * self.long_queue_bytes();
+        let half_full_bytes = self.full_queue_bytes() / 2;
         let is_waiting = |worker: &&WorkerQueue| {
             let is_working = now < worker.disk_busy_until && now < worker.moved_at + BUSY_DISK_HANGS_AFTER;
             is_working && worker.queued_bytes() > half_full_bytes
@@ -275,7 +287,8 @@ impl Workers {
     /// How many workers are taking part in the stream, and how many of those have a long queue.
     fn count_active_and_behind(&self, now: Time, relays: u64) -> (usize, usize) {
         // The relays divide the length, since what waits at one can no longer go through a faster one.
-        let long_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES);
+        let long_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES)
+            + BATCHES_UNDER_WAY * self.batch_bytes;
         let (mut active, mut behind) = (0, 0);
         for worker in self.queues.values() {
             if worker.queued_bytes() <= long_bytes {
@@ -286,6 +299,10 @@ impl Workers {
             }
         }
         (active, behind)
+    }
+
+    fn full_queue_bytes(&self) -> u64 {
+        FULL_PER_LONG * (self.long_queue_bytes() + self.batch_bytes)
     }
 
     fn long_queue_bytes(&self) -> u64 {

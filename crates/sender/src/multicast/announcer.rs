@@ -1,22 +1,31 @@
-//! Holds each worker's announcements back for a moment, so that those of small blocks share a packet.
+//! Holds each worker's announcements back for a moment, so that several share a packet and a system call.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_wire::{
     multicast::{ANNOUNCE_AT_BYTES, ANNOUNCE_WITHIN, Announcement, MIN_MTU, connection_wire_bytes},
     relay::MAX_ANNOUNCEMENTS,
 };
+use rustc_hash::FxHashMap;
+
+use crate::throughput::Throughput;
 
 const LONGEST_HOLD: Duration = ms(100);
+/// On a fast link a batch is what a worker gets in so long. All senders' together are at most so many bytes.
+const BATCH: Duration = ms(15);
+const MAX_BATCH_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Announcer {
     /// How long the link takes for one packet to each worker.
     round_takes: Duration,
-    held: BTreeMap<LinkId, Held>,
-    /// Those that can take no more.
-    full: Vec<(LinkId, Vec<Announcement>)>,
+    /// To all workers together.
+    announced: Throughput,
+    batch_bytes: u64,
+    held: FxHashMap<LinkId, Held>,
+    /// None of those is due sooner.
+    due_at: Option<Time>,
 }
 
 struct Held {
@@ -27,32 +36,44 @@ struct Held {
 
 impl Announcer {
     /// On a link that is slow for so many workers they are held longer, or their packets would crowd out the blocks.
-    pub fn set_link(&mut self, bits_per_second: Option<u64>, workers: usize) {
+    pub fn set_link(&mut self, bits_per_second: Option<u64>, workers: usize, senders: u32) {
         let round_bits = 8 * workers as u64 * connection_wire_bytes(size_of::<Announcement>(), MIN_MTU);
         let seconds = bits_per_second.map_or(0.0, |rate| round_bits as f64 / rate.max(1) as f64);
         self.round_takes = Duration::from_secs_f64(seconds);
+        let bytes = self.announced.bytes_in(BATCH) / workers.max(1) as u64;
+        self.batch_bytes = bytes.min(MAX_BATCH_BYTES / u64::from(senders.max(1)));
     }
 
-    pub fn add(&mut self, now: Time, link: LinkId, block: Announcement) {
-        let held = self.held.entry(link).or_insert(Held {
-            blocks: Vec::new(),
-            bytes: 0,
-            due_at: now + self.round_takes.clamp(ANNOUNCE_WITHIN, LONGEST_HOLD),
+    /// Beyond the [`ANNOUNCE_AT_BYTES`] that are held on any link.
+    pub fn extra_batch_bytes(&self) -> u64 {
+        self.batch_bytes.saturating_sub(ANNOUNCE_AT_BYTES)
+    }
+
+    /// Returns the worker's batch, if that is now full.
+    pub fn add(&mut self, now: Time, link: LinkId, block: Announcement) -> Option<Vec<Announcement>> {
+        self.announced.count(now, block.block_bytes.into());
+        let held = self.held.entry(link).or_insert_with(|| {
+            let due_at = now + self.round_takes.clamp(ANNOUNCE_WITHIN, LONGEST_HOLD);
+            self.due_at = Some(self.due_at.map_or(due_at, |other| other.min(due_at)));
+            Held { blocks: Vec::new(), bytes: 0, due_at }
         });
         held.blocks.push(block);
         held.bytes += u64::from(block.block_bytes);
-        if held.bytes >= ANNOUNCE_AT_BYTES || held.blocks.len() == MAX_ANNOUNCEMENTS {
-            let blocks = self.take(link).expect("they were just added to");
-            self.full.push((link, blocks));
-        }
+        let is_full =
+            held.bytes >= self.batch_bytes.max(ANNOUNCE_AT_BYTES) || held.blocks.len() == MAX_ANNOUNCEMENTS;
+        if is_full { self.take(link) } else { None }
     }
 
-    /// Oldest first for each worker.
     pub fn take_due(&mut self, now: Time) -> Vec<(LinkId, Vec<Announcement>)> {
-        let mut due = std::mem::take(&mut self.full);
-        due.extend(
-            self.held.extract_if(.., |_, held| now >= held.due_at).map(|(link, held)| (link, held.blocks)),
-        );
+        if self.due_at.is_none_or(|at| now < at) {
+            return Vec::new();
+        }
+        let due = self
+            .held
+            .extract_if(|_, held| now >= held.due_at)
+            .map(|(link, held)| (link, held.blocks))
+            .collect();
+        self.due_at = self.held.values().map(|held| held.due_at).min();
         due
     }
 
@@ -62,7 +83,7 @@ impl Announcer {
     }
 
     pub fn due_at(&self) -> Option<Time> {
-        self.held.values().map(|held| held.due_at).min()
+        self.due_at
     }
 }
 
@@ -72,7 +93,7 @@ mod tests {
 
     fn hold(bits_per_second: Option<u64>, workers: usize) -> Duration {
         let mut announcer = Announcer::default();
-        announcer.set_link(bits_per_second, workers);
+        announcer.set_link(bits_per_second, workers, 1);
         let block =
             Announcement { number: 0, block_bytes: 100, shard_limit: 10, header_digest: Default::default() };
         announcer.add(Time::ZERO, LinkId(1), block);

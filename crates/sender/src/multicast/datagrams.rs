@@ -4,16 +4,15 @@ use std::{collections::BTreeMap, net::Ipv4Addr, rc::Rc};
 
 use bytes::Bytes;
 use reshuffle_multicast::{
-    datagram::{MAX_RECEIVERS, ReceiverId, Sealer, overhead_bytes},
+    datagram::{MAX_RECEIVERS, ReceiverId, Sealer, UnsealedBurst, overhead_bytes},
     framing::receiver_id,
     groups::{EVERYBODY, GroupTable, Groups},
 };
-use reshuffle_node::{Action, LinkId, Outbox};
-use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM, datagram_wire_bytes};
+use reshuffle_node::LinkId;
+use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM};
 use rustc_hash::FxHashMap;
 
 pub struct DatagramSender {
-    socket_link: LinkId,
     groups: Groups,
     mtu: u16,
     sealer: Sealer,
@@ -36,15 +35,8 @@ pub struct Route {
 }
 
 impl DatagramSender {
-    pub fn new(socket_link: LinkId, groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
-        Self {
-            socket_link,
-            groups,
-            mtu,
-            sealer: Sealer::new(secret),
-            names: BTreeMap::new(),
-            directory: None,
-        }
+    pub fn new(groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
+        Self { groups, mtu, sealer: Sealer::new(secret), names: BTreeMap::new(), directory: None }
     }
 
     pub fn mtu(&self) -> u16 {
@@ -79,23 +71,19 @@ impl DatagramSender {
         Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
     }
 
-    /// Sends a [`SHORT_DATAGRAM`] for one worker, and returns its bytes on the wire.
-    pub fn send_short(&mut self, link: LinkId, out: &mut Outbox) -> u64 {
+    /// A [`SHORT_DATAGRAM`] for one worker, with its group.
+    pub fn short(&mut self, link: LinkId) -> (Ipv4Addr, UnsealedBurst) {
         let ids = Vec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
         let route = Route { links: vec![link], ids, group: self.groups.address(EVERYBODY) };
-        self.send(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len(), out)
+        self.address(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len())
     }
 
-    /// Sends frames of one block, and returns their bytes on the wire. They lie end to end, and all but the last
-    /// have `frame_bytes`.
-    pub fn send(&mut self, route: &Route, frames: Bytes, frame_bytes: usize, out: &mut Outbox) -> u64 {
+    /// The frames are of one block. They lie end to end, and all but the last have `frame_bytes`.
+    pub fn address(&mut self, route: &Route, frames: Bytes, frame_bytes: usize) -> (Ipv4Addr, UnsealedBurst) {
         let frame_bytes = frame_bytes.min(frames.len());
         // A datagram that lists nobody is for the whole group.
         let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + frame_bytes <= self.mtu.into();
         let listed = if fits && route.ids.len() <= MAX_RECEIVERS { &route.ids[..] } else { &[] };
-        let burst = self.sealer.prepare(listed, frames, frame_bytes);
-        let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
-        out.actions.push(Action::Multicast { link: self.socket_link, group: route.group, burst });
-        wire_bytes
+        (route.group, self.sealer.prepare(listed, frames, frame_bytes))
     }
 }

@@ -10,38 +10,50 @@
 //! | module | knows |
 //! |---|---|
 //! | `datagrams` | which group reaches which workers, and which of them a datagram lists |
+//! | `departures` | which datagrams the shell's threads have yet to seal and send |
 //! | `announcer` | the announcements that wait to share a packet |
 //! | `queue` | what goes next, and when |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+//! | `receiver_pace` | how fast one worker may be sent to |
 //! | `share` | whether that share is used |
 
 mod announcer;
 mod datagrams;
+mod departures;
 mod queue;
 mod rate;
+mod receiver_pace;
 mod share;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, net::Ipv4Addr, rc::Rc};
 
-use reshuffle_multicast::groups::{EVERYBODY, Groups};
+use reshuffle_multicast::{
+    datagram::UnsealedBurst,
+    groups::{EVERYBODY, Groups},
+};
 use reshuffle_node::{LinkId, Memory, MulticastSocket, Outbox, Time, fan_out::Workers};
 use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
     message,
-    multicast::{MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes},
+    multicast::{
+        Announcement, MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes, datagram_wire_bytes,
+    },
     relay::{FromRelay, Purpose, Receivers},
 };
 
 use self::{
     announcer::Announcer,
-    datagrams::DatagramSender,
+    datagrams::{DatagramSender, Route},
+    departures::Departures,
     queue::{Content, LinkQueue, Transmission},
     rate::RateController,
+    receiver_pace::ReceiverPace,
     share::{ShareUsage, WaitsFor},
 };
 use super::{
+    throughput::Throughput,
     transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
     worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
 };
@@ -51,8 +63,6 @@ use super::{
 const BEHIND_SOONER: u64 = 4;
 /// A worker whose disk stalls keeps the datagrams in its own memory, so all senders together bound them.
 const MAX_BYTES_WAITING_AT_A_WORKER: u64 = 256 << 20;
-/// The most that is sent between two looks at the links.
-const TURN_BYTES: u64 = 1 << 20;
 
 pub struct MulticastTransport {
     incarnation: Incarnation,
@@ -64,9 +74,19 @@ pub struct MulticastTransport {
     links: WorkerLinks,
     announcer: Announcer,
     queue: LinkQueue,
+    departures: Departures<Sequel>,
+    throughput: Throughput,
+    receiver_pace: ReceiverPace,
     rate: RateController,
     share: ShareUsage,
     events: VecDeque<Event>,
+}
+
+/// What must not overtake the datagrams before it.
+enum Sequel {
+    Announce { chunk: ChunkId, block: Announcement, route: Rc<Route> },
+    EndRepair { link: LinkId, block: BlockId },
+    AnswerProbe { link: LinkId, number: u64 },
 }
 
 struct Open {
@@ -84,19 +104,20 @@ impl MulticastTransport {
     ) -> Result<Self, String> {
         let groups = Groups::of(&settings).map_err(|it| it.to_string())?;
         let (port, ttl) = (settings.port, settings.ttl);
+        let socket_link =
+            out.open_multicast(MulticastSocket::Send { port, ttl, group: groups.address(EVERYBODY) });
         Ok(Self {
             incarnation,
             groups,
             settings,
-            socket_link: out.open_multicast(MulticastSocket::Send {
-                port,
-                ttl,
-                group: groups.address(EVERYBODY),
-            }),
+            socket_link,
             open: None,
             links: WorkerLinks::new(job, Workers::new(0, memory)),
             announcer: Announcer::default(),
             queue: LinkQueue::default(),
+            departures: Departures::new(socket_link),
+            throughput: Throughput::default(),
+            receiver_pace: ReceiverPace::default(),
             rate: RateController::default(),
             share: ShareUsage::default(),
             events: VecDeque::new(),
@@ -108,15 +129,17 @@ impl MulticastTransport {
             Ok(SocketReport::Sending { address, mtu, secret }) if self.open.is_none() => {
                 let mtu = mtu.min(self.settings.mtu).max(MIN_MTU);
                 tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
-                let datagrams = DatagramSender::new(self.socket_link, self.groups, mtu, secret);
+                let datagrams = DatagramSender::new(self.groups, mtu, secret);
                 self.open = Some(Open { address, datagrams });
                 self.links.expect_workers(now);
             }
             Ok(SocketReport::Sending { address, .. }) => {
                 tracing::info!(address, "sending by multicast from a new address");
                 self.open = self.open.take().map(|open| Open { address, ..open });
+                self.departures.count_all_as_sent();
                 self.links.expect_workers(now);
             }
+            Ok(SocketReport::Sent { batch }) => self.departures.sent(batch),
             Ok(SocketReport::Failed(cause)) => {
                 out.fail(format!(
                     "cannot send multicast: {cause}; give --interface, or use another --transport"
@@ -129,6 +152,7 @@ impl MulticastTransport {
     fn greet(&mut self, now: Time, link: LinkId, name: String, out: &mut Outbox) {
         let Some(Open { datagrams, .. }) = &mut self.open else { return self.hang_up(now, link, out) };
         datagrams.add_worker(link, name);
+        self.receiver_pace.add(link);
         let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu() };
         self.send_to(link, &key, out);
     }
@@ -169,15 +193,29 @@ impl MulticastTransport {
     }
 
     fn send_due(&mut self, now: Time, out: &mut Outbox) {
-        let (Some(mtu), mut turn_bytes) = (self.mtu(), 0) else { return };
-        while turn_bytes < TURN_BYTES {
+        let Some(mtu) = self.mtu() else { return };
+        while self.departures.has_room(&self.throughput) && now >= self.receiver_pace.due_at() {
             let (paused, rate) = (self.is_paused(now), self.rate.bits_per_second());
-            let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { return };
+            let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { break };
             let sent_bytes = self.send(now, content, wire_bytes, out);
             self.rate.count_sent(now, sent_bytes);
             self.share.count_sent(sent_bytes);
-            turn_bytes += wire_bytes;
+            self.throughput.count(now, sent_bytes);
         }
+        self.departures.flush(out);
+    }
+
+    /// Returns the bytes on the wire.
+    fn depart(
+        &mut self,
+        (group, burst): (Ipv4Addr, UnsealedBurst),
+        purpose: Purpose,
+        out: &mut Outbox,
+    ) -> u64 {
+        let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
+        self.departures.add(group, burst, out);
+        self.links.counters.count(purpose, 0, wire_bytes);
+        wire_bytes
     }
 
     /// Returns the bytes on the wire, of which there should be about `wire_bytes`.
@@ -189,6 +227,10 @@ impl MulticastTransport {
                     self.links.workers.deliver(now, &burst.to, &burst.frames, out);
                 self.links.counters.count(purpose, burst.payload_bytes, wire_bytes);
                 wire_bytes
+            }
+            Content::End { link, message: FromRelay::Repaired { block } } => {
+                self.departures.add_sequel(Sequel::EndRepair { link, block });
+                0
             }
             Content::End { link, message } => {
                 self.send_to(link, &message, out);
@@ -214,35 +256,54 @@ impl MulticastTransport {
         }
 
         let frames = transmission.take_frames(self.rate.bits_per_second());
-        let wire_bytes = datagrams.send(&route, frames, transmission.frame_bytes, out);
-        let purpose = if chunk.is_some() { Purpose::Stream } else { Purpose::Repair };
-        self.links.counters.count(purpose, 0, wire_bytes);
+        let burst = datagrams.address(&route, frames, transmission.frame_bytes);
+        let wire_bytes =
+            self.depart(burst, if chunk.is_some() { Purpose::Stream } else { Purpose::Repair }, out);
+        self.receiver_pace.charge(now, &route.links, wire_bytes);
         if !transmission.is_done() {
             self.queue.resume(transmission);
-        } else if let Some((chunk, announcement)) = chunk.zip(transmission.burst.announcement) {
+        } else if let Some((chunk, block)) = chunk.zip(transmission.burst.announcement) {
             self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
-            let frames = announcement.sharding().map_or(0, |sharding| sharding.originals);
             // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
             for &link in &route.links {
-                if self.links.workers.count_sent(now, link, announcement.block_bytes.into()) {
-                    self.announcer.add(now, link, announcement);
-                    self.rate.count_announced(link, announcement.number, frames);
-                }
+                self.links.workers.count_sent(now, link, block.block_bytes.into());
             }
-            self.events.push_back(Event::Crossed(chunk));
+            self.departures.add_sequel(Sequel::Announce { chunk, block, route });
         }
         wire_bytes
     }
 
-    fn announce_and_answer_probes(&mut self, now: Time, out: &mut Outbox) {
+    fn announce_and_answer(&mut self, now: Time, out: &mut Outbox) {
+        if self.links.has_probes() && !self.queue.has_stream() {
+            for (link, number) in self.links.take_probes() {
+                self.departures.add_sequel(Sequel::AnswerProbe { link, number });
+            }
+        }
+        while let Some(sequel) = self.departures.next_sequel() {
+            match sequel {
+                Sequel::Announce { chunk, block, route } => {
+                    self.announce(now, block, &route.links, out);
+                    self.events.push_back(Event::Crossed(chunk));
+                }
+                Sequel::EndRepair { link, block } => self.send_to(link, &FromRelay::Repaired { block }, out),
+                Sequel::AnswerProbe { link, number } => self.answer_probe(link, number, out),
+            }
+        }
         for (link, blocks) in self.announcer.take_due(now) {
             self.send_to(link, &FromRelay::Announced(blocks), out);
         }
-        if !self.links.has_probes() || self.queue.has_stream() {
-            return;
-        }
-        for (link, number) in self.links.take_probes() {
-            self.answer_probe(link, number, out);
+    }
+
+    fn announce(&mut self, now: Time, block: Announcement, receivers: &[LinkId], out: &mut Outbox) {
+        let frames = block.sharding().map_or(0, |sharding| sharding.originals);
+        for &link in receivers {
+            if !self.links.has(link) {
+                continue;
+            }
+            self.rate.count_announced(link, block.number, frames);
+            if let Some(blocks) = self.announcer.add(now, link, block) {
+                self.send_to(link, &FromRelay::Announced(blocks), out);
+            }
         }
     }
 
@@ -303,6 +364,7 @@ impl Transport for MulticastTransport {
     fn closed(&mut self, _: Time, link: LinkId) {
         self.links.remove(link);
         self.rate.forget(link);
+        self.receiver_pace.remove(link);
         self.announcer.take(link);
         if let Some(open) = &mut self.open {
             open.datagrams.remove_worker(link);
@@ -311,14 +373,18 @@ impl Transport for MulticastTransport {
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
         self.rate.adjust(now);
-        self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len());
+        let senders = self.links.assignment.map_or(1, |it| it.relays);
+        self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len(), senders);
+        self.links.workers.allow_for_batches(self.announcer.extra_batch_bytes());
         self.send_due(now, out);
-        self.announce_and_answer_probes(now, out);
+        self.announce_and_answer(now, out);
         self.measure_share(now);
     }
 
     fn due_at(&mut self, now: Time) -> Option<Time> {
         let due_at = self.queue.due_at(self.rate.bits_per_second(), self.mtu()?);
+        let due_at = due_at.filter(|_| self.departures.has_room(&self.throughput));
+        let due_at = due_at.map(|at| at.max(self.receiver_pace.due_at()));
         let waits = self.is_paused(now) && !self.queue.has_repairs();
         let due_at = due_at.map(|at| if waits { now + RECHECK_PAUSE_AFTER } else { at });
         [due_at, self.announcer.due_at(), self.links.report_at()].into_iter().flatten().min()
@@ -355,7 +421,7 @@ impl Transport for MulticastTransport {
     }
 
     fn has_room_for_stream(&self) -> bool {
-        self.is_connected() && self.queue.has_room(self.rate.bits_per_second())
+        self.is_connected() && self.queue.has_room(self.rate.bits_per_second(), &self.throughput)
     }
 
     fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, _: &mut Outbox) {
@@ -396,8 +462,8 @@ impl Transport for MulticastTransport {
     fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox) {
         let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
         if let Some(open) = self.open.as_mut().filter(|_| is_for_the_asker) {
-            let wire_bytes = open.datagrams.send_short(asker.link, out);
-            self.links.counters.count(Purpose::Repair, 0, wire_bytes);
+            let short = open.datagrams.short(asker.link);
+            let wire_bytes = self.depart(short, Purpose::Repair, out);
             self.queue.charge(wire_bytes);
         }
         self.queue.push_repair(match is_for_the_asker {

@@ -16,7 +16,10 @@ use reshuffle_wire::{
 };
 
 use super::datagrams::Route;
-use crate::transport::{Burst, ChunkId};
+use crate::{
+    throughput::Throughput,
+    transport::{Burst, ChunkId},
+};
 
 /// What one system call can send: 64 KiB with the seals, in 64 datagrams.
 const MAX_TURN_BYTES: usize = 63_000;
@@ -25,7 +28,10 @@ const MAX_TURN_DATAGRAMS: usize = 64;
 const MAX_TURN_TAKES: Duration = ms(5);
 /// So much waits, which keeps the link busy while the encoders are not.
 const WINDOW: Duration = ms(50);
-const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// On a fast link that is cut to so many bytes, but not below a few of the timer's ticks.
+const USUAL_WINDOW_BYTES: u64 = 16 << 20;
+const SHORTEST_WINDOW: Duration = ms(3);
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// A sender that was kept from its core makes up for so much lost time. More would be a flood.
 const CATCH_UP: Duration = ms(20);
 const MAX_REPAIR_BYTES: u64 = 64 << 20;
@@ -141,9 +147,9 @@ pub struct LinkQueue {
 }
 
 impl LinkQueue {
-    pub fn has_room(&self, bits_per_second: Option<u64>) -> bool {
-        self.others.bytes <= bytes_in(WINDOW, bits_per_second).min(MAX_WINDOW_BYTES)
-            && self.has_room_for_end()
+    pub fn has_room(&self, bits_per_second: Option<u64>, throughput: &Throughput) -> bool {
+        let most = throughput.bytes_in(SHORTEST_WINDOW).clamp(USUAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.others.bytes <= bytes_in(WINDOW, bits_per_second).min(most) && self.has_room_for_end()
     }
 
     pub fn has_room_for_end(&self) -> bool {

@@ -74,7 +74,7 @@ mod tests {
                 socket.send(&datagram).unwrap();
             }
             let length = socket.recv(&mut buffer).unwrap();
-            assert_eq!(opener.open(&mut buffer[..length]).unwrap().plaintext, [others as u8]);
+            assert_eq!(opener.open(&buffer[..length], &mut Vec::new()).unwrap().plaintext, [others as u8]);
         }
     }
 }

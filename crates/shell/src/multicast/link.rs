@@ -8,18 +8,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use mio::{Interest, Registry, Token, Waker, unix::SourceFd};
-use reshuffle_multicast::datagram::{ReceiverId, UnsealedBurst};
+use mio::Waker;
+use reshuffle_multicast::datagram::ReceiverId;
 use reshuffle_node::LinkId;
 use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::SocketReport,
 };
 
-use super::{Interface, MulticastReceiver, MulticastSender, sealing::SealingSender};
-
-/// More than a socket's usual buffer. What has come must be read before the machine looks for what is lost.
-const READ_BYTES_PER_TURN: usize = 32 << 20;
+use super::{
+    Interface, MulticastReceiver, MulticastSender,
+    intake::Intake,
+    lanes::{Bursts, SendingLanes},
+};
 
 pub struct MulticastLink {
     pub id: LinkId,
@@ -29,13 +30,10 @@ pub struct MulticastLink {
 }
 
 enum State {
-    Sending(SealingSender),
-    /// That takes up to a second, so a thread does it.
-    Joining(mpsc::Receiver<io::Result<(MulticastReceiver, u16)>>),
-    Receiving {
-        receiver: MulticastReceiver,
-        is_readable: bool,
-    },
+    Sending(SendingLanes),
+    /// That takes up to a second, so the intake's thread does it.
+    Joining(mpsc::Receiver<io::Result<(Arc<Intake>, u16)>>),
+    Receiving(Arc<Intake>),
     Failed,
 }
 
@@ -50,13 +48,14 @@ impl MulticastLink {
         interface: &Interface,
         (group, port, ttl): (Ipv4Addr, u16, u8),
         address: String,
+        waker: Arc<Waker>,
     ) -> io::Result<Self> {
         let mut secret = [0; 20];
         getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
         let report = SocketReport::Sending { address, mtu: mtu_of(interface, group)?, secret };
         Ok(Self {
             id,
-            state: State::Sending(SealingSender::new(MulticastSender::new(interface, port, ttl)?)?),
+            state: State::Sending(SendingLanes::start(MulticastSender::new(interface, port, ttl)?, &waker)),
             report: Some(report),
         })
     }
@@ -69,56 +68,49 @@ impl MulticastLink {
     ) -> io::Result<Self> {
         let (done, outcome) = mpsc::channel();
         let mtu = mtu_of(&interface, *groups.first().ok_or(io::ErrorKind::InvalidInput)?)?;
-        thread::Builder::new().name("join".into()).spawn(move || {
-            _ = done.send(MulticastReceiver::join(&interface, &groups, port, receiver).map(|it| (it, mtu)));
+        thread::Builder::new().name("intake".into()).spawn(move || {
+            let joined =
+                MulticastReceiver::join(&interface, &groups, port, receiver).map(Intake::new).map(Arc::new);
+            let intake = joined.as_ref().map(Arc::downgrade).unwrap_or_default();
+            _ = done.send(joined.map(|it| (it, mtu)));
             _ = waker.wake();
+            Intake::run(&intake, &waker);
         })?;
         Ok(Self { id, state: State::Joining(outcome), report: None })
     }
 
-    pub fn note_readable(&mut self) {
-        if let State::Receiving { is_readable, .. } = &mut self.state {
-            *is_readable = true;
-        }
-    }
-
     pub fn has_work(&self) -> bool {
-        self.report.is_some() || matches!(self.state, State::Receiving { is_readable: true, .. })
+        self.report.is_some()
     }
 
-    /// Adds what has come to `messages`: first the report, and then datagrams.
-    pub fn read(&mut self, registry: &Registry, messages: &mut Vec<Bytes>) {
-        if let State::Joining(outcome) = &self.state
-            && let Ok(outcome) = outcome.try_recv()
-        {
-            *self = outcome
-                .and_then(|(receiver, mtu)| Self::receiving(self.id, receiver, mtu, registry))
-                .unwrap_or_else(|error| Self::failed(self.id, error));
+    /// Adds what has come to `messages`: first the report, and then datagrams or word of the batches that have gone.
+    pub fn read(&mut self, messages: &mut Vec<Bytes>) {
+        if let State::Joining(outcome) = &self.state {
+            match outcome.try_recv() {
+                Ok(Ok((intake, mtu))) => {
+                    (self.state, self.report) =
+                        (State::Receiving(intake), Some(SocketReport::Receiving { mtu }));
+                }
+                Ok(Err(error)) => *self = Self::failed(self.id, error),
+                Err(_) => {}
+            }
         }
-        messages.extend(self.report.take().map(|report| message::encode(&report).slice(LENGTH_BYTES..)));
-
-        let State::Receiving { receiver, is_readable } = &mut self.state else { return };
-        let mut bytes = 0;
-        while *is_readable && bytes < READ_BYTES_PER_TURN {
-            let outcome = receiver.receive_now(|datagram| {
-                bytes += datagram.len() + size_of::<Bytes>();
-                messages.push(Bytes::copy_from_slice(datagram));
-            });
-            *is_readable =
-                outcome.inspect_err(|error| tracing::debug!(%error, "cannot receive")).unwrap_or(false);
+        let body_of = |report| message::encode(&report).slice(LENGTH_BYTES..);
+        messages.extend(self.report.take().map(body_of));
+        match &mut self.state {
+            State::Sending(lanes) => {
+                while let Some(batch) = lanes.next_sent() {
+                    messages.push(body_of(SocketReport::Sent { batch }));
+                }
+            }
+            State::Receiving(intake) => intake.take(messages),
+            State::Joining(_) | State::Failed => {}
         }
     }
 
-    fn receiving(id: LinkId, receiver: MulticastReceiver, mtu: u16, registry: &Registry) -> io::Result<Self> {
-        registry.register(&mut SourceFd(&receiver.descriptor()), Token(id.0 as usize), Interest::READABLE)?;
-        let state = State::Receiving { receiver, is_readable: true };
-        Ok(Self { id, state, report: Some(SocketReport::Receiving { mtu }) })
-    }
-
-    pub fn send(&self, bursts: &[(Ipv4Addr, UnsealedBurst)]) -> io::Result<()> {
-        match &self.state {
-            State::Sending(sender) => sender.send(bursts),
-            _ => Err(io::ErrorKind::NotConnected.into()),
+    pub fn send(&self, batch: u64, bursts: Bursts) {
+        if let State::Sending(lanes) = &self.state {
+            lanes.send(batch, bursts);
         }
     }
 }

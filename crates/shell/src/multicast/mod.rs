@@ -1,10 +1,11 @@
 //! UDP multicast sockets, which need no privilege. journal/multicast.md says why they are set up as they are.
 
 mod filter;
+mod intake;
 mod interface;
+mod lanes;
 mod link;
 mod receiver;
-mod sealing;
 mod sender;
 
 use std::{io, os::fd::AsFd, time::Duration};

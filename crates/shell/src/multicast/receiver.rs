@@ -4,13 +4,14 @@ use std::{
     fs,
     io::{self, IoSliceMut},
     net::{Ipv4Addr, SocketAddrV4},
-    os::fd::{AsRawFd, RawFd},
     thread,
     time::Duration,
 };
 
+use bytes::Bytes;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use reshuffle_multicast::datagram::ReceiverId;
+use reshuffle_wire::pool::Pool;
 use rustix::event::PollFlags;
 use socket2::{Domain, Socket, Type};
 
@@ -23,18 +24,25 @@ const GROUPS_A_SOCKET: usize = 20;
 const PAUSE_BETWEEN_JOINS: Duration = Duration::from_millis(15);
 /// A tenth of a second at 5 Gbit/s. The kernel grants no more than `net.core.rmem_max`.
 const WANTED_BUFFER_BYTES: usize = 64 << 20;
-const BURSTS_A_CALL: usize = 8;
 const MAX_BURST_BYTES: usize = 64 << 10;
 
 pub struct MulticastReceiver {
     socket: Socket,
     offload: UdpSocketState,
-    bursts: Box<[u8]>,
+    buffers: Pool,
     /// These only hold the memberships. `socket` hears every group that its machine has joined.
     _members: Vec<Socket>,
 }
 
+/// Datagrams that lie end to end. Only the last can be shorter.
+pub(super) struct Burst {
+    pub bytes: Bytes,
+    pub datagram_bytes: usize,
+}
+
 impl MulticastReceiver {
+    pub(super) const BURSTS_A_CALL: usize = 8;
+
     /// Takes about a millisecond for each group. Several workers on one machine can share `port`.
     pub fn join(
         interface: &Interface,
@@ -58,8 +66,7 @@ impl MulticastReceiver {
             members.push(member);
             thread::sleep(PAUSE_BETWEEN_JOINS);
         }
-        let bursts = vec![0; BURSTS_A_CALL * MAX_BURST_BYTES].into();
-        Ok(Self { socket, offload, bursts, _members: members })
+        Ok(Self { socket, offload, buffers: Pool::default(), _members: members })
     }
 
     /// About how many bytes of datagrams may wait to be received.
@@ -69,31 +76,42 @@ impl MulticastReceiver {
     }
 
     /// Hands a batch of datagrams to `each`, or none if none comes within `timeout`.
-    pub fn receive(&mut self, timeout: Duration, each: impl FnMut(&mut [u8])) -> io::Result<()> {
-        if await_ready(&self.socket, PollFlags::IN, timeout)? {
-            self.receive_now(each)?;
+    pub fn receive(&self, timeout: Duration, mut each: impl FnMut(&[u8])) -> io::Result<()> {
+        if self.wait(timeout)? {
+            for Burst { bytes, datagram_bytes } in self.receive_now()? {
+                bytes.chunks(datagram_bytes).for_each(&mut each);
+            }
         }
         Ok(())
     }
 
-    pub(super) fn descriptor(&self) -> RawFd {
-        self.socket.as_raw_fd()
+    /// Returns false if no datagram comes within `timeout`.
+    pub(super) fn wait(&self, timeout: Duration) -> io::Result<bool> {
+        await_ready(&self.socket, PollFlags::IN, timeout)
     }
 
-    /// As [`Self::receive`], without waiting. Returns whether there were any.
-    pub(super) fn receive_now(&mut self, mut each: impl FnMut(&mut [u8])) -> io::Result<bool> {
-        let mut bursts: Vec<_> = self.bursts.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new).collect();
-        let mut lengths = [RecvMeta::default(); BURSTS_A_CALL];
-        let count = match self.offload.recv((&self.socket).into(), &mut bursts, &mut lengths) {
+    /// What one system call brings, without waiting.
+    pub(super) fn receive_now(&self) -> io::Result<Vec<Burst>> {
+        let mut buffer = self.buffers.take(Self::BURSTS_A_CALL * MAX_BURST_BYTES);
+        let mut slots: Vec<_> = buffer.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new).collect();
+        let mut lengths = [RecvMeta::default(); Self::BURSTS_A_CALL];
+        let outcome = self.offload.recv((&self.socket).into(), &mut slots, &mut lengths);
+        let buffer = self.buffers.share(buffer);
+        let count = match outcome {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             outcome => outcome?,
         };
-        for (burst, RecvMeta { len, stride, .. }) in bursts.iter_mut().zip(lengths).take(count) {
-            for datagram in burst[..len].chunks_mut(stride.max(1)) {
-                each(datagram);
-            }
-        }
-        Ok(count > 0)
+        // A few bytes must not hold on to the whole buffer.
+        let is_sparse = lengths[..count].iter().map(|it| it.len).sum::<usize>() < buffer.len() / 2;
+        let burst = |(slot, &RecvMeta { len, stride, .. }): (&[u8], &RecvMeta)| Burst {
+            bytes: if is_sparse {
+                Bytes::copy_from_slice(&slot[..len])
+            } else {
+                buffer.slice_ref(&slot[..len])
+            },
+            datagram_bytes: stride.max(1),
+        };
+        Ok(buffer.chunks(MAX_BURST_BYTES).zip(&lengths[..count]).map(burst).collect())
     }
 }
 

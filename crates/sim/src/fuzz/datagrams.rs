@@ -37,7 +37,7 @@ pub fn feed(pieces: &Pieces) {
     let (genuine, mut sealer) = (genuine(), Sealer::new(RANDOM));
     let mut opener = Opener::new(sealer.key(), US);
     for piece in pieces {
-        if let Ok(opened) = opener.open(&mut piece.clone()) {
+        if let Ok(opened) = opener.open(piece, &mut Vec::new()) {
             assert!(
                 genuine.contains(piece) && PLAINTEXTS.contains(&opened.plaintext),
                 "a forgery was opened"
@@ -49,7 +49,10 @@ pub fn feed(pieces: &Pieces) {
         let mut datagram = Vec::new();
         sealer.seal(&receivers, piece, &mut datagram);
         let is_ours = receivers.is_empty() || receivers.contains(&US);
-        assert_eq!(opener.open(&mut datagram).ok().map(|it| it.plaintext), is_ours.then_some(&piece[..]));
+        assert_eq!(
+            opener.open(&datagram, &mut Vec::new()).ok().map(|it| it.plaintext),
+            is_ours.then_some(&piece[..])
+        );
     }
 }
 

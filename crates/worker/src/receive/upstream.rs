@@ -50,6 +50,8 @@ pub struct Upstream {
     first_turn: usize,
     /// Present under multicast.
     member: Option<GroupMember>,
+    /// Of the last datagram.
+    plaintext: Vec<u8>,
     kind: TransportKind,
     say_busy_at: Time,
     /// Until then a relay that is off the list may only have yet to find a new master.
@@ -98,6 +100,7 @@ impl Upstream {
             ended_on_purpose_up_to: 0,
             first_turn: 0,
             member: None,
+            plaintext: Vec::new(),
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
             list_is_whole_at: Time::ZERO,
@@ -133,9 +136,8 @@ impl Upstream {
         if member.forgery.ignores_datagrams() {
             return;
         }
-        let mut datagram = Vec::from(body);
         for stream in self.links.states().filter_map(|connection| connection.datagrams.as_mut()) {
-            if let Ok(frame) = stream.open(&mut datagram) {
+            if let Ok(frame) = stream.open(&body, &mut self.plaintext) {
                 if let Some(frame) = frame.filter(|_| !member.loses_next()) {
                     stream.accept_multicast(now, frame, cache);
                 }

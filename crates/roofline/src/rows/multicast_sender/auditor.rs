@@ -119,6 +119,7 @@ impl Auditor {
     fn hear(&self, socket: &Socket, blocks: &mut Blocks, stop: &AtomicBool) -> Result<()> {
         let offload = UdpSocketState::new(socket.into())?;
         let (mut memory, mut openers) = (vec![0; BURSTS_A_CALL * MAX_BURST_BYTES], FxHashMap::default());
+        let mut opened = Vec::new();
         // What was sent before the stop may still wait in the socket.
         let mut bytes_since_stop = 0;
         while bytes_since_stop < 2 * BUFFER_BYTES {
@@ -133,11 +134,11 @@ impl Auditor {
             for (burst, RecvMeta { len, stride, .. }) in bursts.iter_mut().zip(lengths).take(count) {
                 bytes_since_stop += if is_stopped { len } else { 0 };
                 let Some((_, key)) = self.sender.get() else { continue };
-                for datagram in burst[..len].chunks_mut(stride.max(1)) {
+                for datagram in burst[..len].chunks(stride.max(1)) {
                     let listed = datagram.get(RECEIVERS_AT..).and_then(<[u8]>::first_chunk);
                     let receiver = ReceiverId::from_be_bytes(*listed.context("a datagram is cut short")?);
                     let opener = openers.entry(receiver).or_insert_with(|| Opener::new(key, receiver));
-                    let plaintext = opener.open(datagram)?.plaintext;
+                    let plaintext = opener.open(datagram, &mut opened)?.plaintext;
                     if plaintext != SHORT_DATAGRAM {
                         blocks.accept(frames(plaintext).next().context("a datagram is empty")??)?;
                     }

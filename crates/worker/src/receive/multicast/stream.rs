@@ -82,9 +82,13 @@ impl DatagramStream {
         }
     }
 
-    /// Opens a datagram in place, and returns its frame if it has one. Fails if it is another sender's.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Option<Frame<'a>>, Rejected> {
-        match self.opener.open(datagram) {
+    /// Opens a datagram into `buffer`, and returns its frame if it has one. Fails if it is another sender's.
+    pub fn open<'a>(
+        &mut self,
+        datagram: &[u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Option<Frame<'a>>, Rejected> {
+        match self.opener.open(datagram, buffer) {
             Ok(opened) if opened.plaintext == SHORT_DATAGRAM => {
                 self.heard.push(Heard::ShortDatagram);
                 Ok(None)

@@ -11,7 +11,7 @@ use reshuffle_wire::multicast::BLOCKS_TAKING_TURNS;
 /// Allows for blocks whose first datagrams came out of order.
 const REORDERED_BYTES: usize = 2 << 20;
 /// Past these limits the oldest block is given up. If it is announced after all, it is asked for.
-const MAX_WHOLE_BYTES: usize = 64 << 20;
+const MAX_WHOLE_BYTES: usize = 96 << 20;
 const MAX_BLOCKS: usize = 1 << 16;
 
 /// Blocks go by their numbers. Both queues also list some that have since been announced.
@@ -61,8 +61,13 @@ impl Unannounced {
 
     /// Returns the block, if it is here and whole.
     pub fn announced(&mut self, number: u32, block_bytes: usize) -> Option<Vec<u8>> {
-        self.announced_bytes += block_bytes as u64;
-        let block = self.remove(number)?;
+        let block = self.remove(number);
+        // One that was overtaken itself says nothing against the others: a late datagram may have overtaken them all.
+        let is_overtaken = |block: &Block| self.waiting.front().is_none_or(|first| first.place > block.place);
+        if !block.as_ref().is_some_and(is_overtaken) {
+            self.announced_bytes += block_bytes as u64;
+        }
+        let block = block?;
         while let Some(earlier) = self.waiting.pop_front_if(|it| it.place <= block.place) {
             if earlier.number != number {
                 let patience_bytes = BLOCKS_TAKING_TURNS * earlier.block_bytes + REORDERED_BYTES;
@@ -130,9 +135,21 @@ mod tests {
     }
 
     #[test]
+    fn a_block_that_comes_late_and_is_announced_first_costs_no_other() {
+        let mut unannounced = Unannounced::default();
+        for number in (1..40).chain([0]) {
+            arrive(&mut unannounced, number);
+        }
+        for number in 0..40 {
+            assert!(unannounced.announced(number, BLOCK_BYTES).is_some());
+            assert_eq!(unannounced.give_up_next(), None);
+        }
+    }
+
+    #[test]
     fn a_flood_that_is_never_announced_is_bounded() {
         let mut unannounced = Unannounced::default();
-        let given_up: Vec<_> = (0..100).flat_map(|number| arrive(&mut unannounced, number)).collect();
+        let given_up: Vec<_> = (0..132).flat_map(|number| arrive(&mut unannounced, number)).collect();
         assert_eq!(given_up, Vec::from_iter(0..36));
     }
 }
