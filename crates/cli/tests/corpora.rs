@@ -273,11 +273,13 @@ fn files_that_were_hardly_meant_as_samples_are_named() {
         assert!(output.status.success());
         String::from_utf8(output.stderr).unwrap()
     };
-    for name in ["0_stats.json", "1_stats.json"] {
+    for name in ["notes.json", "settings.json"] {
         fs::write(site.path("bucket/train").join(name), "{}").unwrap();
     }
     let said = warnings(&[]);
-    assert!(said.contains("train/0_stats.json (and 1 more) lies beside tar shards"), "{said}");
+    assert!(said.contains("train/notes.json (and 1 more) lies beside tar shards"), "{said}");
+    fs::write(site.path("bucket/train/0_stats.json"), "{}").unwrap();
+    assert_refused(site.run(&["index", "bucket/train"]), &["train/0_stats.json", "--exclude"]);
     assert!(!warnings(&["--exclude", "*.json"]).contains("WARN"));
     assert!(!warnings(&["--format", "files"]).contains("WARN"));
     assert_refused(
