@@ -113,6 +113,18 @@ fn a_replaced_worker_does_not_take_its_name_back_again_and_again() {
 }
 
 #[test]
+fn a_successor_that_takes_frames_in_is_never_cut_off() {
+    let (mut relay, successor) = (relay(), LinkId(0));
+    assert!(takes_the_name(&mut relay, Time::ZERO, successor.0, Some(8)));
+    for call in 1..100 {
+        let now = Time::from_millis(200 * call);
+        relay.workers.count_sent(now, successor, 2);
+        relay.workers.consumed(now, successor, call);
+        assert!(!takes_the_name(&mut relay, now, call, Some(7)));
+    }
+}
+
+#[test]
 fn a_worker_that_redials_or_has_just_started_takes_its_name_at_once() {
     let mut relay = relay();
     for (link, ballot) in (0..).zip([Some(8), Some(8), None, Some(9)]) {

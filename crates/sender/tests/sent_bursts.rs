@@ -23,8 +23,8 @@ use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 use reshuffle_wire::{
     block::Block,
     control::{
-        EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment, Term,
-        ToMaster,
+        BallotNumber, EarlyStart, FromMaster, Goal, LinkSettings, Loss, Order, RelayAddress, RelayAssignment,
+        Term, ToMaster,
     },
     frame::{BlockId, frames},
     message::{self, LENGTH_BYTES, Message},
@@ -380,19 +380,35 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
     assert_eq!(rig.say(RELAY, &fetch(4)).len(), 2);
 }
 
-#[test]
-fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
-    let (mut rig, worker) = (Rig::on_a_lossy_link(), LinkId(99));
+/// A sender that workers call with no relay, and the hello of a `w0` that this ballot has listed.
+fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
+    let mut rig = Rig::on_a_lossy_link();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
-    let hello = ToRelay::hello_worker(spec.id(), "w0".into(), None);
+    let job = spec.id();
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
     rig.obey_all([
         Order::Welcome { job: None, spec: Box::new(spec), link },
         Order::RelayAssignment(assignment),
     ]);
+    let ballot = |count| BallotNumber { count, ..BallotNumber::default() };
+    (rig, move |count| ToRelay::hello_worker(job, "w0".into(), Some(ballot(count))))
+}
+
+#[test]
+fn a_replaced_worker_does_not_take_its_name_back() {
+    let ((mut rig, hello), successor, replaced) = (called_by_workers(), LinkId(98), LinkId(99));
+    rig.tell(successor, &hello(8));
+    rig.tell(replaced, &hello(7));
+    let is_closed = |link| rig.out.actions.contains(&Action::Close(link));
+    assert_eq!([successor, replaced].map(is_closed), [false, true]);
+}
+
+#[test]
+fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
+    let ((mut rig, hello), worker) = (called_by_workers(), LinkId(99));
     rig.tasks.borrow_mut().held_batches = Some(Vec::new());
-    rig.tell(worker, &hello);
+    rig.tell(worker, &hello(1));
     rig.tell(worker, &ToRelay::AskFingerprints { number: 1, samples: vec![0] });
     assert_eq!(rig.wait(29).1, None);
 
