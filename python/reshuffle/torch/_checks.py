@@ -1,7 +1,7 @@
 """Raises on the ways of reading that would train on the wrong samples with no other sign."""
 
-import logging
 import os
+import warnings
 import weakref
 import zlib
 from collections.abc import Sequence
@@ -14,6 +14,7 @@ from torch.utils.data import ConcatDataset, IterableDataset, get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown
 from reshuffle._course import PEEK_BATCHES
+from reshuffle._exit import fail_at_exit
 from reshuffle.torch._base import has_process_group
 from reshuffle.torch._frameworks import EPOCH_LOADER, Framework
 from reshuffle.torch._loader import (
@@ -30,8 +31,6 @@ from reshuffle.torch._loader import (
 from reshuffle.torch._passes import LOWEST_INDICES, DirectPass, LoaderPass, is_repeat
 from reshuffle.torch._shared import Shared
 from reshuffle.torch._shares import Suspicion
-
-log = logging.getLogger("reshuffle")
 
 OPT_OUT = "If this is what you want, pass Dataset(check_reads=False)."
 
@@ -151,13 +150,13 @@ class ReadChecks:
             self._share.set(NO_SHARE)
 
     def report_last_epoch(self, pid: int) -> None:
-        """Logs a division that shows only now that the dataset is gone, when no caller is left."""
+        """Fails the process for a division that shows only now that the dataset is gone."""
         if self._turn and pid == os.getpid():
             self._turn.has_other_ranks = False
             try:
                 self.check_finished_epoch()
             except DividedTwice as error:
-                log.error("%s", error)
+                fail_at_exit(error)
 
     def current_fetch(self) -> Fetch | None:
         return self._finder.current_fetch()
@@ -220,6 +219,10 @@ class ReadChecks:
         self._record_share(current)
         self._check_repeat(current, epoch)
 
+    def has_been_read(self) -> bool:
+        """Whether a pass since `set_epoch` has gone beyond a peek."""
+        return bool(self._passes_read.get().at(*self._generation.get()))
+
     def is_read_in_batches(self, generation: int) -> bool:
         return self._order.get().generation == generation
 
@@ -252,6 +255,13 @@ class ReadChecks:
                 "ones. To fix it, read it from the front, with no shuffle=True, in_order=False or sampler "
                 "of your own, since it is already shuffled; or save the state of a StatefulDataLoader "
                 "instead; or save only between epochs, with consumed=len(dataset)"
+            )
+        if order.generation == generation and length - order.last_batch < consumed < length:
+            warnings.warn(
+                f"this state owes the {length - consumed} samples that drop_last leaves out, so a resume "
+                "gives this epoch an empty pass and runs its end again. If that end has been run, such as "
+                "the scheduler's step, save state_dict(consumed=len(dataset))",
+                stacklevel=3,
             )
 
     def __getstate__(self) -> dict[str, Any]:

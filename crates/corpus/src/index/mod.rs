@@ -14,6 +14,7 @@ mod records;
 mod recover;
 mod schemas;
 mod synthetic;
+mod tar_indexes;
 mod validation;
 mod vetting;
 
