@@ -90,3 +90,8 @@ The deadline stays. A job with lasting loss may pass it only while frames that w
 So a job whose link has room is held to 120 s as before, and neither a standstill nor a loop of requests earns time. With a sender that never answers for one block, the seed still fails.
 A second reader found that time earned could still be spent idle: at a7ab934 the epoch comes after 147 s, and had earned 206. So past 120 s, new resends must also cross in every 5 s. The seed's longest gap is 0.15 s.
 The test is `a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck`, in `crates/sim/tests/seeds.rs`.
+
+## An urgent chunk that overtook an awaited one
+
+Ballots moved seed 1007080486 onto a wait of 15.08 s. A read was waiting already for one heavy chunk when its sender was given another, marked urgent, which took two blocks in three for 11 s.
+A chunk is now urgent only if no read waits for one that its sender has in hand. The seed passes, but the tail is no thinner: with the limit at 10 s in place of 15, 3 of 284 such jobs fail, before and after.

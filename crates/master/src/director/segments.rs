@@ -164,6 +164,12 @@ impl SegmentScheduler {
         chunk.own_bytes > mean_bytes.saturating_mul(self.chunks_a_sender as u64) && !self.is_slower(chunk, 4)
     }
 
+    /// The senders that have one of these segments in hand.
+    pub fn holders_of(&self, segments: &[u32]) -> Vec<LinkId> {
+        let has_one = |chunk: &Chunk| segments.iter().any(|it| chunk.segments.contains(it));
+        self.senders().filter(|sender| self.out[sender].iter().any(has_one)).collect()
+    }
+
     /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
     /// to finish: one that is slow to read would be late everywhere, and begin again each time.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
