@@ -38,12 +38,12 @@ impl Master {
                 self.take_request(now, link, Wish::TakeIn { joining, returning }, out)
             }
             ToMaster::Init => self.take_request(now, link, Wish::Init, out),
-            ToMaster::AskCorpus { job, name, problem }
+            ToMaster::AskCorpus { job, name, selection, problem }
                 if self.council.objection_to_name(job.as_ref(), None).is_none() =>
             {
                 // An idle standby's settings are only those that it would found a job with.
                 let corpus = self.council.current().map(|record| record.payload.spec.corpus);
-                self.director.answer_waiting_sender(now, link, (name, problem), corpus, out)
+                self.director.answer_waiting_sender(now, link, (name, problem), &selection, corpus, out)
             }
             ToMaster::AskStatus => self.director.order(link, Order::Status(Box::new(self.status(now))), out),
             ToMaster::AskStanding => {

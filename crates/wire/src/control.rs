@@ -122,7 +122,7 @@ pub enum ToMaster {
     AskStanding,
     /// From a sender that cannot make the job's manifest, and why not. Answered by `OtherCorpus`, or by `Alive` if the
     /// master knows of no job.
-    AskCorpus { job: Option<JobName>, name: String, problem: String },
+    AskCorpus { job: Option<JobName>, name: String, selection: String, problem: String },
     /// From another master, again and again, with its job's name and the latest record that it knows.
     /// Answered by `Ledger`.
     AskLedger { job: Option<JobName>, record: Option<Box<RecordLabel>> },

@@ -110,6 +110,13 @@ pub struct CorpusPaths {
     pub selection: String,
 }
 
+impl CorpusPaths {
+    /// Whether the job is known to have other settings. A sender does not wait for a corpus with those.
+    pub fn contradicts(&self, selection: &str) -> bool {
+        !self.selection.is_empty() && self.selection != selection
+    }
+}
+
 /// From the release before to this epoch's own. After an early start, either end is when the slices were whole.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochFigures {

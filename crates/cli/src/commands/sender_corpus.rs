@@ -94,11 +94,12 @@ impl ManifestSearch {
         let until = Instant::now() + time;
         loop {
             if let Some((digest, paths)) = self.ask_the_masters(problem) {
-                let (ours, theirs) = (self.corpus.selection.to_string(), paths.unwrap_or_default().selection);
+                let (ours, theirs) = (self.corpus.selection.to_string(), paths.unwrap_or_default());
                 ensure!(
-                    theirs.is_empty() || theirs == ours,
-                    "this sender reads another corpus than its job, which has `{theirs}`, not `{ours}`; give the same \
-                     settings"
+                    !theirs.contradicts(&ours),
+                    "this sender reads another corpus than its job, which has `{}`, not `{ours}`; give the same \
+                     settings",
+                    theirs.selection
                 );
                 if wanted != Some(digest) {
                     return Ok(Some(digest));
@@ -112,8 +113,12 @@ impl ManifestSearch {
     }
 
     fn ask_the_masters(&self, problem: &str) -> Option<(Digest, Option<CorpusPaths>)> {
-        let question =
-            ToMaster::AskCorpus { job: self.job.clone(), name: self.sender.clone(), problem: problem.into() };
+        let question = ToMaster::AskCorpus {
+            job: self.job.clone(),
+            name: self.sender.clone(),
+            selection: self.corpus.selection.to_string(),
+            problem: problem.into(),
+        };
         let answers = operator::ask_all(&self.masters, &question, &self.security, MASTERS_ANSWER_WITHIN);
         answers.into_iter().find_map(|answer| match answer {
             Ok(Order::OtherCorpus { corpus, paths, .. }) => Some((corpus, paths)),

@@ -40,10 +40,13 @@ impl Director {
         now: Time,
         link: LinkId,
         (name, problem): (String, String),
+        selection: &str,
         corpus: Option<[u8; 32]>,
         out: &mut Outbox,
     ) {
-        self.waiting_senders.note(now, clipped(name), clipped(problem));
+        if !self.log.corpus.contradicts(selection) {
+            self.waiting_senders.note(now, clipped(name), clipped(problem));
+        }
         let paths = Some(self.log.corpus.clone());
         let answer =
             corpus.map_or(Order::Alive, |corpus| Order::OtherCorpus { corpus, line: String::new(), paths });
