@@ -5,11 +5,12 @@ own seed, only the way that the pass ended can tell. They talk through the proce
 `set_epoch` is no collective call.
 """
 
+import fcntl
 import json
 import os
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,7 +33,7 @@ class Suspicion(NamedTuple):
     """Names the point at which the ranks compare."""
 
     def publish(self) -> None:
-        self._publish(group_store(), dist.get_rank())
+        group_store().set(self._key(dist.get_rank()), self._reads())
 
     def is_confirmed(self, group: "dist.ProcessGroup | None", *, waits: bool = False) -> bool:
         """Once all ranks have come to the next epoch they have published, and there is no need to wait."""
@@ -42,30 +43,30 @@ class Suspicion(NamedTuple):
         deadline = time.monotonic() + PATIENCE_S * waits
         while not store.check(keys) and time.monotonic() < deadline:
             time.sleep(0.01)
-        return len(keys) > 1 and store.check(keys) and _is_division(store, keys)
+        return len(keys) > 1 and store.check(keys) and _is_division(map(store.get, keys))
 
     def is_confirmed_locally(self, lease: int, local_rank: int) -> bool:
         """The same among one machine's ranks if they have no process group. The last to ask finds out."""
         path = Path(tempfile.gettempdir(), f"reshuffle-reads-{os.getuid()}-{lease:x}-{self.occasion}")
-        store = dist.FileStore(str(path), -1)  # type: ignore[attr-defined]
-        keys = [self._key(rank) for rank in range(self.ranks)]
-        self._publish(store, local_rank)
-        if not store.check(keys):
-            return False
-        is_division = _is_division(store, keys)
-        del store  # which writes to its file once more
-        path.unlink(missing_ok=True)
-        return is_division
+        with path.open("a+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            print(local_rank, self._reads(), file=file, flush=True)
+            file.seek(0)
+            reads = dict(line.split(maxsplit=1) for line in file)
+            if len(reads) < self.ranks:
+                return False
+            path.unlink(missing_ok=True)
+        return _is_division(reads.values())
 
-    def _publish(self, store: Any, rank: int) -> None:
-        store.set(self._key(rank), json.dumps([list(self.lowest_indices), self.order]))
+    def _reads(self) -> str:
+        return json.dumps([list(self.lowest_indices), self.order])
 
     def _key(self, rank: int) -> str:
         return f"reshuffle/share/{self.occasion}/{rank}"
 
 
-def _is_division(store: Any, keys: Sequence[str]) -> bool:
-    lowest, orders = zip(*(json.loads(store.get(key)) for key in keys), strict=True)
+def _is_division(reads: Iterable[str | bytes]) -> bool:
+    lowest, orders = zip(*map(json.loads, reads), strict=True)
     indices = [index for of_rank in lowest for index in of_rank]
     return len(set(indices)) == len(indices) or (None not in orders and len(set(orders)) > 1)
 
