@@ -68,9 +68,17 @@ impl Master {
     pub(crate) fn may_found(&self) -> bool {
         match self.config.job {
             _ if self.config.launch.is_some() => true,
-            Some(_) => self.director.logbook().has_init,
+            Some(_) => self.has_a_valid_init(),
             None => self.council.has_etcd() || self.is_listed_first,
         }
+    }
+
+    /// Another master may have founded the job since `init` was given here. So once that command has returned, it
+    /// founds the job only if all listed masters answer.
+    fn has_a_valid_init(&self) -> bool {
+        let is_fresh = self.requests.values().any(|it| it.is_a_running_init(self.decided_at));
+        self.director.logbook().has_init
+            && (is_fresh || self.council.latest().is_some() || self.council.missing_master().is_none())
     }
 
     /// Whether it has a `--job` that no record has, and has yet to be told to give it to one.

@@ -77,6 +77,12 @@ impl Council {
         if let Some(how) = self.config.contradiction(label) {
             return Some(of_another_job(how));
         }
+        if label.name.is_some() && label.name == self.config.job {
+            self.run_with_the_name = Some(label.run);
+        }
+        if self.is_outranked_by_name(label) {
+            return Some(of_another_job("it has no --job".into()));
+        }
         if self.admits_run(label) || self.is_outvoted(now, name, label.run) {
             return None;
         }
@@ -97,6 +103,12 @@ impl Council {
         ours.run == theirs.run
             || self.is_launch_pending()
             || is_settled && theirs.job.id == ours.job.id && theirs.number.launch < ours.number.launch
+    }
+
+    /// Whether this is an unnamed run that a blank master must pass over, since another has shown its `--job`.
+    fn is_outranked_by_name(&self, label: &RecordLabel) -> bool {
+        let is_blank = !self.has_own_record() && self.config.launch.is_none();
+        is_blank && label.name.is_none() && self.run_with_the_name.is_some_and(|run| run != label.run)
     }
 
     /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
@@ -144,6 +156,8 @@ impl Council {
             PeerKind::Foreign
         } else if has_warm_quorum {
             PeerKind::Leader
+        } else if self.has_etcd() {
+            PeerKind::Standby
         } else {
             PeerKind::Ledger
         };
@@ -175,6 +189,9 @@ impl Council {
 
     pub(super) fn examine_holders(&mut self, now: Time, out: &mut Outbox) {
         self.intake.doubt.take_if(|doubt| now >= doubt.offered_at + CALLS_AGAIN_WITHIN);
+        if self.records.latest_label().is_some_and(|label| self.is_outranked_by_name(label)) {
+            self.forget_records();
+        }
         let unexamined = self.remotes.iter().filter(|(_, remote)| !remote.is_examined);
         let (mut best, mut is_fetching) = (None, false);
         for link in unexamined.map(|(&link, _)| link).collect::<Vec<_>>() {
@@ -318,9 +335,13 @@ impl Council {
     pub fn forget_unheld_record(&mut self) {
         let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
         if !self.intake.is_from_a_master && self.latest().is_some_and(|record| !is_held(record.run)) {
-            (self.records, self.intake) = Default::default();
-            self.start_from_latest(false, false);
+            self.forget_records();
         }
+    }
+
+    fn forget_records(&mut self) {
+        (self.records, self.intake) = Default::default();
+        self.start_from_latest(false, false);
     }
 
     fn start_from_latest(&mut self, follows_the_last: bool, is_from_a_worker: bool) {
