@@ -92,6 +92,7 @@ class Turn:
     """In the job, and on this machine."""
     group: Any
     has_other_ranks: bool
+    socket: str
     lease: int
     local_rank: int
     is_read_through: bool = False
@@ -380,7 +381,9 @@ class ReadChecks:
             else:
                 is_divided = current.is_share_of(turn.local_rank * is_local, ranks)
                 if is_local and not is_divided and current.is_scattered():
-                    is_divided = suspicion.is_confirmed_locally(turn.lease, turn.local_rank)
+                    # Nothing keeps these ranks' generations in step: one may have called set_epoch again.
+                    suspicion = suspicion._replace(occasion=f"{turn.epoch}-{point}")
+                    is_divided = suspicion.is_confirmed_locally(turn.socket, turn.lease, turn.local_rank)
             if is_divided:
                 self._share.set(NO_SHARE)
                 raise only_a_share(ranks)

@@ -423,9 +423,8 @@ class Dataset(WorkerDataset[T]):
         ranks, length = self._ranks, len(self._positions(part)) - start
         counts = ranks.total(len(part.members)), ranks.local_ranks
         group = self._group, bool(ranks.by_worker)
-        self._checks.start(
-            Turn(self._generation, part.epoch, length, counts, *group, part.lease, ranks.local_rank)
-        )
+        local = self._socket, part.lease, ranks.local_rank
+        self._checks.start(Turn(self._generation, part.epoch, length, counts, *group, *local))
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 

@@ -45,9 +45,15 @@ class Suspicion(NamedTuple):
             time.sleep(0.01)
         return len(keys) > 1 and store.check(keys) and _is_division(map(store.get, keys))
 
-    def is_confirmed_locally(self, lease: int, local_rank: int) -> bool:
+    def is_confirmed_locally(self, socket: str, lease: int, local_rank: int) -> bool:
         """The same among one machine's ranks if they have no process group. The last to ask finds out."""
-        path = Path(tempfile.gettempdir(), f"reshuffle-reads-{os.getuid()}-{lease:x}-{self.occasion}")
+        try:
+            # Jobs with equal settings have equal leases, so the socket's file stands for the worker.
+            made = os.stat(socket)
+        except FileNotFoundError:
+            return False
+        worker = f"{os.getuid()}-{made.st_ino:x}-{made.st_mtime_ns:x}"
+        path = Path(tempfile.gettempdir(), f"reshuffle-reads-{worker}-{lease:x}-{self.occasion}")
         with path.open("a+") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             print(local_rank, self._reads(), file=file, flush=True)
