@@ -17,6 +17,18 @@ fn a_change_is_confirmed_only_once_a_quorum_has_saved_it() {
 }
 
 #[test]
+fn a_change_does_not_wait_out_a_worker_that_has_just_been_paused() {
+    for removed in ["w4", "w3"] {
+        let mut job = Job::running(5, 1);
+        job.run_for(1);
+        job.workers[4].is_paused = true;
+        job.request(0, change(&[], &[removed], false));
+        assert!(job.run_until(5, |job| matches!(job.answer, Some(Order::Status(_)))));
+        assert!(!job.members(0).contains(&removed.into()));
+    }
+}
+
+#[test]
 fn a_confirmed_change_outlasts_the_leader_and_the_disk_of_one_that_had_saved_it() {
     let mut job = Job::running(3, 2);
     job.stop_master(1);

@@ -60,6 +60,13 @@ impl Council {
         self.round.as_ref().is_some_and(|round| round.ballot.awaits(HolderId::Link(link)))
     }
 
+    /// Whether the proposal waits for a silent worker, though the others are a quorum.
+    pub fn waits_needlessly(&self) -> bool {
+        self.is_proposing()
+            && self.has_warm_quorum()
+            && self.remotes.iter().any(|(&link, it)| !it.is_ledger() && !it.is_present && self.awaits(link))
+    }
+
     fn has_promised(&self, link: LinkId) -> bool {
         !self.awaits(link) && self.round.as_ref().is_some_and(|it| it.ballot.includes(HolderId::Link(link)))
     }
