@@ -18,13 +18,21 @@ define light-venv
 endef
 
 export PATH := $(VENV)/bin:$(TOOLS)/bin:$(PATH):/usr/sbin:/sbin
+# Otherwise PyO3 looks for one, and is built again whenever PATH changes.
+ifneq ($(wildcard $(TOOLS)/bin/python),)
+export PYO3_PYTHON := $(TOOLS)/bin/python
+endif
 
 .PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
 
-# On a new machine the download and the build take minutes each, so they run side by side.
-test:
+SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
+
+# On a new machine the download and the build take minutes each, so they run side by side. So do the suites,
+# unless there are too few cores to spare.
+test: | $(TOOLS)/bin/pip
 	$(MAKE) --no-print-directory --jobs 2 tools build
-	$(MAKE) --no-print-directory lint test-rust test-python
+	$(MAKE) --no-print-directory develop
+	$(MAKE) --no-print-directory --assume-old develop $(SIDE_BY_SIDE) lint test-rust test-python
 
 tools: $(TOOLS_READY) $(TOOLS)/bin/prometheus $(TOOLS)/streaming
 
@@ -36,19 +44,20 @@ build: | $(TOOLS)/bin/pip
 lint: $(TOOLS_READY)
 	{ cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
+	env -u MAKEFLAGS cargo clippy --workspace --all-targets -- -D warnings
 	$(TOOLS)/bin/ruff format --check
 	$(TOOLS)/bin/ruff check
 	$(TOOLS)/bin/mypy
 
 test-rust:
-	cargo test --workspace
+	env -u MAKEFLAGS cargo test --workspace --no-fail-fast
 
 # One file or test: make test-python PYTEST_ARGS='tests/test_client.py -k timeout'
-PYTEST_ARGS ?= --numprocesses auto --dist worksteal
-test-python: develop tools
-	$(VENV)/bin/python -m pytest -m 'not root and not slow' $(PYTEST_ARGS)
-	@echo 'Not run here: the tests that need root (make test-root), and the slowest (make test-slow).'
+PYTEST_ARGS ?= --numprocesses auto --maxschedchunk 1
+# With the tests of `make test-root` in the same run: make test WITH_ROOT=1
+test-python: develop tools $(if $(WITH_ROOT),root-tools)
+	$(VENV)/bin/python -m pytest -m '$(if $(WITH_ROOT),,not root and )not slow' $(PYTEST_ARGS)
+	@echo 'Not run here: $(if $(WITH_ROOT),,the tests that need root (make test-root) and )the slowest tests (make test-slow).'
 
 # These mount file systems, act as other users and cut networks, all in namespaces of their own.
 test-root: root-tools develop tools

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import longest_first
 import open_bugs
 from cluster import Cluster, write_corpus
 from faults.power import Disks
@@ -22,17 +23,20 @@ multiprocessing.set_start_method("fork", force=True)
 def pytest_xdist_auto_num_workers():
     """How many tests run at once: one more than the cores that we may use, since tests often wait.
 
-    More than 12 gain nothing, as the longest test then sets the time.
+    Beyond 24, the disk and the Rust tests would have too little to spare.
     """
-    return min(len(os.sched_getaffinity(0)) + 1, 12)
+    return min(len(os.sched_getaffinity(0)) + 1, 24)
 
 
 def pytest_addoption(parser):
     parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
 
 
-def pytest_collection_modifyitems(items):
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
     """Expects the tests that tests/bugs/open.txt names to fail, but only by an assertion."""
+    if hasattr(config, "workerinput"):
+        items[:] = longest_first.ordered(items)
     listed = {bug.name: bug for bug in open_bugs.listed()}
     for item in items:
         if bug := listed.get(item.nodeid) or listed.get(item.nodeid.partition("[")[0]):
