@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -114,6 +114,11 @@ fuzz-%:
 bench-worker:
 	cargo build --release -p reshuffle -p reshuffle-bench-worker
 	$(TARGET)/release/reshuffle-bench-worker $(ARGS)
+
+# Each role against its bare loop. Some of them: make roofline ARGS='--rows multicast_sender --sizes 1MB --json'
+roofline:
+	cargo build --release -p reshuffle -p reshuffle-roofline
+	@$(TARGET)/release/reshuffle-roofline $(ARGS)
 
 # The test of a network, on a bridge with a namespace for each worker: make fabric ARGS='--workers 240'
 fabric:
