@@ -279,7 +279,7 @@ fn files_that_were_hardly_meant_as_samples_are_named() {
     let said = warnings(&[]);
     assert!(said.contains("train/notes.json (and 1 more) lies beside tar shards"), "{said}");
     fs::write(site.path("bucket/train/0_stats.json"), "{}").unwrap();
-    assert_refused(site.run(&["index", "bucket/train"]), &["train/0_stats.json", "--exclude"]);
+    assert!(warnings(&[]).contains("leaving out 0_stats.json"));
     assert!(!warnings(&["--exclude", "*.json"]).contains("WARN"));
     assert!(!warnings(&["--format", "files"]).contains("WARN"));
     assert_refused(
