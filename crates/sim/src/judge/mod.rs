@@ -3,6 +3,7 @@
 
 mod ballot;
 mod control;
+mod course;
 mod damage;
 mod disk;
 mod eviction;

@@ -16,7 +16,8 @@ use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Strea
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
-        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, Release, Term, ToMaster, WorkerReport,
+        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, Release, RoleInfo, Term, ToMaster,
+        WorkerReport,
     },
     local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
@@ -25,7 +26,9 @@ use reshuffle_wire::{
     relay::{FromRelay, ToRelay},
 };
 
-use super::{Verdict, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch};
+use super::{
+    Verdict, course::CourseWatch, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch,
+};
 use crate::{
     clients::Folder,
     launcher::Wish,
@@ -51,6 +54,7 @@ pub struct WorkerWatch {
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
     durable_term: Term,
+    course: CourseWatch,
     process: Knowledge,
 }
 
@@ -121,6 +125,7 @@ impl WorkerWatch {
             last_given: None,
             discarded,
             durable_term: Term(0),
+            course: CourseWatch::default(),
             process,
         }
     }
@@ -128,10 +133,11 @@ impl WorkerWatch {
     pub fn restart(&mut self, scenario: &Scenario) {
         (self.setup, self.process) = (scenario.workers[self.worker], Knowledge::default());
         self.disk.reopen();
+        self.course.restarted();
     }
 
     pub fn disk_swapped(&mut self) {
-        self.durable_term = Term(0);
+        (self.durable_term, self.course) = Default::default();
     }
 
     pub fn lost_master(&mut self) {
@@ -183,6 +189,9 @@ impl WorkerWatch {
         let memberships = [released, roster, if is_overruled { roster } else { released }];
         let divides_anew = known.validation.directed(&self.name, memberships, slices)?;
         known.validation_bytes = slices.corpus.bytes_of(&known.validation.samples());
+        if let Some(coming) = &coming {
+            self.course.turned(known.release.as_ref(), coming);
+        }
         known.coming_portion = coming;
         known.follow_the_ranks(self.setup.ranks);
         self.set_budget(is_new_release || divides_anew, slices)
@@ -253,10 +262,11 @@ impl WorkerWatch {
 
     pub fn told_master(&mut self, now: Time, message: &ToMaster, slices: &mut Slices) -> Verdict {
         match message {
-            ToMaster::Hello { term_seen, .. } => {
+            ToMaster::Hello { term_seen, role, .. } => {
                 let (name, term) = (&self.name, self.durable_term);
                 ensure!(*term_seen >= term, "fencing: {name} has forgotten term {term}");
-                Ok(())
+                let RoleInfo::Worker(info) = &**role else { return Ok(()) };
+                self.course.greets(name, &info.course)
             }
             ToMaster::Worker(report) => self.reported(now, report),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
@@ -287,6 +297,9 @@ impl WorkerWatch {
             && !self.disk.has_failed
         {
             self.durable_term = self.durable_term.max(known.term.0);
+        }
+        if !self.disk.has_failed {
+            self.course.reported(running_for);
         }
         let asks_again = known.held_over.as_ref().is_some_and(|(held, _)| {
             Some(held.portion().id()) == report.asking.map(|epoch| (epoch, report.resuming))
