@@ -330,10 +330,13 @@ def stays_down(job):
     """One worker is lost for good, and perhaps the others restart. The job must go on without it."""
     lost, *others = job.rng.sample(job.members, len(job.members))
     bounce(job, lost, stays_down=True)
-    for name in others[: job.rng.choice([0, 1, len(others)])]:
+    restarted = others[: job.rng.choice([0, 1, len(others)])]
+    for name in restarted:
         bounce(job, name)
     time.sleep(1.5)
-    if not expect(job, "goes_on_alone", EVICT_AFTER + 20):
+    # By the fault model: the lost worker may be the only one that knows of a later release.
+    takes_an_operator = restarted == others and not job.settings["etcd"]
+    if takes_an_operator or not expect(job, "goes_on_alone", EVICT_AFTER + 20):
         expect(job, "advice_works", job.settings["bound"], follows_advice=True)
 
 
