@@ -46,6 +46,7 @@ fn main() {
         sizes,
         corpus: [200; 32],
         classes: Default::default(),
+        grid: None,
     };
     let members = Membership::numbered(1000).unwrap();
     let voters = Arc::new(
