@@ -49,7 +49,7 @@ impl Master {
     /// Begins the next ballot, unless one has been proposed and may yet pass.
     pub(crate) fn advance_ballot(&mut self, now: Time, out: &mut Outbox) {
         // A holder promises in advance, so it may have stopped before the proposal. An operator cannot wait it out.
-        if !self.requests.is_empty() && self.council.waits_needlessly() {
+        if !self.requests.is_empty() && self.council.waits_needlessly(now) {
             self.council.give_up();
         }
         if self.council.is_proposing() {

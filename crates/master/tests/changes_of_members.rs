@@ -23,7 +23,7 @@ fn a_change_does_not_wait_out_a_worker_that_has_just_been_paused() {
         job.run_for(1);
         job.workers[4].is_paused = true;
         job.request(0, change(&[], &[removed], false));
-        assert!(job.run_until(5, |job| matches!(job.answer, Some(Order::Status(_)))));
+        assert!(job.run_until(6, |job| matches!(job.answer, Some(Order::Status(_)))));
         assert!(!job.members(0).contains(&removed.into()));
     }
 }

@@ -8,7 +8,7 @@ use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Step, 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
-    control::Order,
+    control::{CONFIRM_WITHIN, Order},
     patch::Patch,
     record::{Decisions, HolderSummary, JobName, RecordLabel},
 };
@@ -23,6 +23,8 @@ use super::{
 const AWAIT_PROMISES_FOR: Duration = ms(1000);
 /// How long a holder that is heard may take to save a proposal.
 const SAVE_WITHIN: Duration = ms(60_000);
+/// While an operator waits. To begin again at every short stall would never end if workers stall in turn.
+const SIT_OUT_A_STALL_FOR: Duration = ms(CONFIRM_WITHIN.as_millis() as u64 / 2);
 /// The other masters can confirm the lead without a ballot, and usually have by then.
 const CONFIRM_BY_BALLOT_AFTER: Duration = ms(500);
 
@@ -61,10 +63,11 @@ impl Council {
     }
 
     /// Whether the proposal waits for a silent worker, though the others are a quorum.
-    pub fn waits_needlessly(&self) -> bool {
+    pub fn waits_needlessly(&self, now: Time) -> bool {
+        let is_silent = |it: &Remote| !it.is_ledger() && now >= it.heard_at + SIT_OUT_A_STALL_FOR;
         self.is_proposing()
             && self.has_warm_quorum()
-            && self.remotes.iter().any(|(&link, it)| !it.is_ledger() && !it.is_present && self.awaits(link))
+            && self.remotes.iter().any(|(&link, it)| is_silent(it) && self.awaits(link))
     }
 
     fn has_promised(&self, link: LinkId) -> bool {
