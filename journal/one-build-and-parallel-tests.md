@@ -25,3 +25,24 @@ one 32-core AMD EPYC VM that was also doing other work.
 | `taskset -c 28,29` | 228 s | 69 s | 219 s | 10 min 8 s |
 
 On a new machine PyTorch is downloaded while the build runs. That was not timed.
+
+## The suites side by side
+
+At 0.2.0 `.ci/run` took 1,050 s. Measured later on that VM, while other work kept its load between 40 and 130:
+
+| | wall | CPU | longest part |
+|---|---|---|---|
+| `cargo test` | 294 s | 1,300 s | the simulation's seeds, 101 s |
+| 2,221 Python tests, 16 at once | 591 s | 4,770 s | one test of 153 s |
+
+The Python tests' times add up to 8,293 s, so the limit of 12 at once set the time, and no longer the longest test.
+
+| change | gain by itself, worked out from these times |
+|---|---|
+| 24 Python tests at once, not 12 | up to 345 s |
+| lint and the Rust tests beside them, given 16 cores | up to 294 s, and the lint's time |
+| the longest first (`tests/longest_first.py`) | up to 70 s, which is what the run took beyond an even share |
+| the tests that need root in the same run | one start and one tail |
+| `PYO3_PYTHON` is set, since each change of `PATH` built PyO3 again | 4 s each time |
+
+The whole has not been timed on an idle machine. Running Rust's test programs in parallel was not tried: one after another, they end before the Python tests do.
