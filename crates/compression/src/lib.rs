@@ -52,8 +52,11 @@ pub fn may_be_compressed(key: &[u8]) -> bool {
     key.contains(&b'#') || folders.any(|name| name.contains(&b'.') && !name.ends_with(b".tar"))
 }
 
+/// In a mixture a key begins with its source's name, which the sample was compressed without.
 pub fn is_compressed(key: &[u8], stored: &[u8]) -> bool {
-    stored.get(TAG_BYTES..MARK_BYTES) == Some(&ZSTD_MAGIC) && stored[..TAG_BYTES] == tag(key)
+    let within_its_source = || key.splitn(2, |&byte| byte == b'/').last().unwrap_or(key);
+    stored.get(TAG_BYTES..MARK_BYTES) == Some(&ZSTD_MAGIC)
+        && [key, within_its_source()].iter().any(|key| stored[..TAG_BYTES] == tag(key))
 }
 
 /// The original of a stored sample, or `None` if it is stored as it is.

@@ -17,6 +17,7 @@
 //! | `manifest` | the record of all samples |
 //! | `staging` | the folder of staged files |
 //! | `index`, `reader` | making a manifest, and reading by it |
+//! | `mixture` | several named `sources` as one corpus. It and the modules that it does that for call each other |
 
 mod doubt;
 mod error;
@@ -27,6 +28,7 @@ mod index;
 mod key;
 mod location;
 mod manifest;
+mod mixture;
 mod object_url;
 mod parallel;
 mod progress;
@@ -34,6 +36,7 @@ mod reader;
 mod seal;
 mod selection;
 mod source;
+mod sources;
 mod staging;
 mod synthetic;
 
@@ -51,5 +54,6 @@ pub use progress::{IndexProgress, IndexStage};
 pub use reader::open;
 pub use selection::{Format, Selection, TokenWindow};
 pub use source::Patience;
+pub use sources::{NamedSource, Sources};
 pub use staging::stage;
 pub use synthetic::Synthetic;

@@ -11,7 +11,7 @@ use std::{
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 
-use crate::{CorpusError, ObjectUrl, Selection, Synthetic, error::shown, manifest};
+use crate::{CorpusError, ObjectUrl, Selection, Sources, Synthetic, error::shown, manifest};
 
 /// Written `PATH`, a URL such as `s3://bucket/prefix`, or `synthetic:samples=N,size=BYTES,sigma=S,seed=X`. A path that is
 /// not plain text is written as a percent-encoded `file://` URL.
@@ -21,6 +21,8 @@ pub enum Location {
     Folder(PathBuf),
     Objects(ObjectUrl),
     Synthetic(Synthetic),
+    /// Written `sources:` and then the sources.
+    Mixture(Sources),
 }
 
 /// These choose among stores of one kind.
@@ -49,12 +51,16 @@ impl Location {
                 let resolved = resolved.or_else(|| std::path::absolute(path).ok());
                 Self::Folder(resolved.unwrap_or_else(|| path.clone()))
             }
+            Self::Mixture(sources) => Self::Mixture(sources.relocated(Self::absolute)),
             other => other.clone(),
         }
     }
 
     /// Refuses to write `what` at a path inside the corpus, where it would become a sample.
     pub fn refuse_path_inside(&self, what: &str, path: &Path) -> Result<(), CorpusError> {
+        if let Self::Mixture(sources) = self {
+            return sources.iter().try_for_each(|source| source.location.refuse_path_inside(what, path));
+        }
         let Self::Folder(corpus) = self.absolute() else { return Ok(()) };
         let absolute = std::path::absolute(path).map_err(CorpusError::writing(path))?;
         match absolute.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {
@@ -122,6 +128,9 @@ impl FromStr for Location {
         if let Some(settings) = text.strip_prefix("synthetic:") {
             return settings.parse().map(Self::Synthetic);
         }
+        if let Some(sources) = text.strip_prefix("sources:") {
+            return sources.parse().map(Self::Mixture);
+        }
         match url_parts(text) {
             Some(("file", path)) => {
                 Ok(Self::Folder(OsString::from_vec(percent_decode_str(path).collect()).into()))
@@ -140,7 +149,10 @@ fn url_parts(text: &str) -> Option<(&str, &str)> {
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let unambiguous = |text: &&str| {
-            url_parts(text).is_none() && !text.starts_with("synthetic:") && !text.contains(char::is_control)
+            url_parts(text).is_none()
+                && !text.starts_with("synthetic:")
+                && !text.starts_with("sources:")
+                && !text.contains(char::is_control)
         };
         match self {
             Self::Folder(path) => match path.to_str().filter(unambiguous) {
@@ -148,6 +160,7 @@ impl fmt::Display for Location {
                 None => write!(f, "file://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED)),
             },
             Self::Objects(url) => url.fmt(f),
+            Self::Mixture(sources) => write!(f, "sources:{sources}"),
             Self::Synthetic(synthetic) => write!(f, "synthetic:{synthetic}"),
         }
     }

@@ -38,6 +38,7 @@ pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<A
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
             Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
         }
+        (Storage::Mixture(sources), _) => crate::mixture::open(sources, &manifest, staging),
         _ => Err(manifest.of_another_corpus()),
     }
 }

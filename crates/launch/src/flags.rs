@@ -28,8 +28,8 @@ pub struct LaunchFlags {
     #[command(flatten)]
     pub job_name: JobNameFlag,
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = flags::location())]
-    pub corpus: Location,
+    #[arg(long, value_parser = flags::location(), required_unless_present = "source")]
+    corpus: Option<Location>,
     #[command(flatten)]
     pub selection: SelectionFlags,
     /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
@@ -95,6 +95,16 @@ pub struct LaunchFlags {
 }
 
 impl LaunchFlags {
+    /// Fails if the flags of the job and its corpus contradict each other.
+    pub fn check(&self) -> Result<()> {
+        self.job.check(Some(&self.selection.location(self.corpus.as_ref())?))
+    }
+
+    /// The corpus or the sources, as they were typed.
+    pub fn location(&self) -> Location {
+        self.selection.location(self.corpus.as_ref()).expect("a launch begins with a check")
+    }
+
     pub fn has_etcd(&self) -> bool {
         self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
     }

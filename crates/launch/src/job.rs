@@ -55,26 +55,34 @@ impl Origin {
 }
 
 /// As [`Origin::corpus_of`], but with no link followed, not even on the way to the shell's working directory.
-fn as_typed(mut corpus: CorpusSpec, location: &Location) -> String {
-    if let Location::Folder(path) = location {
-        let here = env::current_dir().unwrap_or_default();
-        let shells =
-            env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == here));
-        corpus.location = Location::Folder(shells.unwrap_or(here).join(path).components().collect());
+fn as_typed(corpus: CorpusSpec, location: &Location) -> String {
+    Origin::corpus_of(&CorpusSpec { location: unresolved(location), ..corpus }.to_record(Path::new("")))
+}
+
+fn unresolved(location: &Location) -> Location {
+    match location {
+        Location::Folder(path) => {
+            let here = env::current_dir().unwrap_or_default();
+            let shells = env::var_os("PWD")
+                .map(PathBuf::from)
+                .filter(|it| it.canonicalize().is_ok_and(|it| it == here));
+            Location::Folder(shells.unwrap_or(here).join(path).components().collect())
+        }
+        Location::Mixture(sources) => Location::Mixture(sources.relocated(unresolved)),
+        other => other.clone(),
     }
-    Origin::corpus_of(&corpus.to_record(Path::new("")))
 }
 
 impl Request {
     pub fn of(args: &LaunchFlags) -> Self {
-        let (job, corpus) = (&args.job, args.selection.of(&args.corpus));
+        let (job, corpus) = (&args.job, args.selection.of(&args.location()));
         let origin = Origin {
             name: args.job_name.name().cloned(),
             seed: job.seed,
             spare: job.spare,
             grid: job.grid.key(),
             corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
-            typed: Some(as_typed(corpus, &args.corpus)),
+            typed: Some(as_typed(corpus, &args.location())),
         };
         Self { origin, scheme: job.scheme, new_scheme: job.scheme(), accepts_changes: args.new_job }
     }

@@ -86,10 +86,10 @@ impl Launch {
         Signals::obey_while(&is_gathering)?;
         // A mistake in these is better found before the wait for the others.
         args.master_args()?;
-        args.job.check()?;
+        args.check()?;
         let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
         if let Some(dir) = &args.dir {
-            args.corpus.refuse_path_inside("--dir", dir)?;
+            args.location().refuse_path_inside("--dir", dir)?;
         }
         args.job.check_workers(place.machines.max as u32)?;
         let members = args.members(place.machines)?;
@@ -142,7 +142,7 @@ impl Launch {
     /// No link can be followed to a corpus that is missing, so then the same line keeps the place that it had.
     fn origin_of(&self, job: Job) -> Origin {
         let ours = self.request().origin;
-        let is_missing = matches!(&self.args.corpus, Location::Folder(folder) if !folder.exists());
+        let is_missing = matches!(self.args.location(), Location::Folder(folder) if !folder.exists());
         let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
         let had = last.and_then(|last| last.origin.as_ref()).filter(|it| it.typed == ours.typed);
         Origin { corpus: had.unwrap_or(&ours).corpus.clone(), ..ours }
@@ -178,7 +178,7 @@ impl Launch {
     }
 
     fn corpus(&self) -> CorpusSpec {
-        self.args.selection.of(&self.args.corpus)
+        self.args.selection.of(&self.args.location())
     }
 }
 

@@ -148,7 +148,7 @@ impl Launch {
 
     pub(super) fn settings(&self) -> Settings {
         let args = &self.args;
-        let corpus = vec!["--corpus".into(), args.corpus.to_string()];
+        let corpus = vec!["--corpus".into(), args.location().to_string()];
         Settings {
             machines: self.place.machines,
             masters: args.masters.into(),

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NarrowId, RecordId, SAMPLE_ID_LIMIT, SampleId, search::first_where};
 
-/// The most runs in a valid profile. Each starts a sixteenth above the last, so fewer reach any size.
-const MAX_RUNS: usize = 1024;
+/// The most runs in a valid profile. Each starts a sixteenth above the last, so under 1,024 of one source reach any size.
+const MAX_RUNS: usize = 16 * 1024;
 
 /// Runs of consecutive samples whose sizes are within a few percent of each other.
 ///
@@ -79,6 +79,28 @@ impl SizeProfile {
 
     fn of_runs(runs: Vec<Run>) -> Self {
         Self { runs, uncompressed: Vec::new(), validation: Vec::new() }
+    }
+
+    /// The training samples of one profile after another, and likewise their validation splits.
+    pub fn joined<'a>(profiles: impl IntoIterator<Item = &'a Self>) -> Self {
+        let append = |runs: &mut Vec<Run>, more: &[Run]| {
+            let last = run_before(runs, runs.len());
+            runs.extend(more.iter().map(|run| Run {
+                end: last.end.saturating_add(run.end),
+                bytes_to_end: last.bytes_to_end.saturating_add(run.bytes_to_end),
+                ..*run
+            }));
+        };
+        let mut all = Self::of_runs(Vec::new());
+        for profile in profiles {
+            append(&mut all.runs, &profile.runs);
+            append(&mut all.uncompressed, &profile.uncompressed().runs);
+            append(&mut all.validation, &profile.validation);
+        }
+        if all.uncompressed == all.runs {
+            all.uncompressed.clear();
+        }
+        all
     }
 
     /// These training samples, followed by those of `split`.

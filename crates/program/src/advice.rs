@@ -7,7 +7,7 @@ use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
 use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 
-use crate::flags::JobFlags;
+use crate::flags::{JobFlags, check_spec};
 
 pub struct Adviser {
     spec: JobSpec,
@@ -18,9 +18,10 @@ pub struct Adviser {
 
 impl Adviser {
     pub fn new(job: &JobFlags, manifest: &Manifest) -> Result<Self> {
-        job.check_corpus(manifest.sizes())?;
+        let spec = job.spec(manifest);
+        check_spec(&spec)?;
         Ok(Self {
-            spec: job.spec(manifest),
+            spec,
             key_bytes: key_bytes_of(Some(manifest)),
             transport: job.transport_to_forecast()?,
             keeps_spare: job.keep_spare,

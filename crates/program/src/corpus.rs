@@ -1,14 +1,17 @@
 //! The corpus of a job as the command line names it: where it is, and which samples it holds.
 
 use std::{
+    ffi::{OsStr, OsString},
     num::NonZeroU32,
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Manifest, Selection, TokenWindow, Waiver, default_manifest_path,
-    default_staging_root, earlier_manifest_paths, staging_path,
+    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sources, TokenWindow, Waiver,
+    default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -18,10 +21,14 @@ use crate::{host::path_text, units::show_bytes};
 /// These go wherever `--corpus` goes.
 #[derive(clap::Args, Clone, Debug)]
 pub struct SelectionFlags {
+    /// With --readers, in place of the corpus: one of several sources, whose keys begin with NAME/; may be repeated
+    #[arg(long, value_name = "NAME=PATH_OR_URL", conflicts_with = "corpus")]
+    #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
+    source: Vec<NamedSource>,
     /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
-    /// parquet, arrow, jsonl, mds or tokens
-    #[arg(long, default_value = "auto")]
-    format: Format,
+    /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source
+    #[arg(long, default_value = "auto", value_parser = format_of_source)]
+    format: Vec<(Option<String>, Format)>,
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
@@ -61,9 +68,33 @@ pub struct SelectionFlags {
 }
 
 impl SelectionFlags {
+    pub fn has_sources(&self) -> bool {
+        !self.source.is_empty()
+    }
+
+    /// The value of `--corpus`, or else the sources.
+    pub fn location(&self, corpus: Option<&Location>) -> Result<Location> {
+        let mut sources = self.source.clone();
+        for (number, (name, format)) in self.format.iter().enumerate() {
+            ensure!(
+                self.format[..number].iter().all(|it| it.0 != *name),
+                "--format is given twice; give it once"
+            );
+            if let Some(name) = name {
+                let source = sources.iter_mut().find(|source| source.name() == name);
+                let unknown = || format!("--format names {name:?}, which is no --source; correct the name");
+                source.with_context(unknown)?.format = Some(*format);
+            }
+        }
+        corpus
+            .cloned()
+            .map_or_else(|| Sources::new(sources).map(Location::Mixture), Ok)
+            .map_err(|it| anyhow!(it))
+    }
+
     pub fn of(&self, location: &Location) -> CorpusSpec {
         let selection = Selection {
-            format: self.format,
+            format: self.format.iter().find(|(name, _)| name.is_none()).map_or(Format::Auto, |it| it.1),
             exclude: self.exclude.iter().cloned().collect(),
             validation: self.validation.iter().cloned().collect(),
             columns: self.columns.iter().cloned().collect(),
@@ -80,6 +111,17 @@ impl SelectionFlags {
             staging_root: self.staging.clone(),
         }
     }
+}
+
+pub fn named_source(text: OsString) -> Result<NamedSource, String> {
+    let mut halves = text.as_bytes().splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+    let (name, location) = halves.next().zip(halves.next()).ok_or("write a source as NAME=PATH_OR_URL")?;
+    NamedSource::new(&name.to_string_lossy(), Location::from_os_str(location)?)
+}
+
+fn format_of_source(text: &str) -> Result<(Option<String>, Format), &'static str> {
+    let (name, format) = text.split_once('=').map_or((None, text), |(name, it)| (Some(name.into()), it));
+    Ok((name, format.parse()?))
 }
 
 #[derive(Clone)]

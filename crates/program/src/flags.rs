@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
 use reshuffle_multicast::groups::Groups;
-use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
@@ -153,7 +153,8 @@ impl JobFlags {
     }
 
     /// Fails if the flags contradict each other.
-    pub fn check(&self) -> Result<()> {
+    pub fn check(&self, corpus: Option<&Location>) -> Result<()> {
+        corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus))?;
         match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
             Some(SchemeKind::Grid) => {
                 bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take")
@@ -166,19 +167,7 @@ impl JobFlags {
     }
 
     pub fn check_workers(&self, workers: u32) -> Result<()> {
-        Ok(self.grid.spec(self.seed).map_or(Ok(()), |grid| grid.check_workers(workers))?)
-    }
-
-    /// Fails if no job with these flags can have such a corpus.
-    pub fn check_corpus(&self, sizes: &SizeProfile) -> Result<()> {
-        match self.grid.spec(self.seed) {
-            Some(grid) => grid.check(sizes)?,
-            None => ensure!(
-                u32::try_from(sizes.all_samples()).is_ok(),
-                "a job with 2^32 samples or more needs --readers, and may then have 16 billion"
-            ),
-        }
-        Ok(())
+        Ok(self.grid.spec(self.seed, None).map_or(Ok(()), |grid| grid.check_workers(workers))?)
     }
 
     /// The same flags for a job that may have a record. It keeps its scheme unless one is named.
@@ -196,7 +185,7 @@ impl JobFlags {
             sizes,
             corpus,
             classes: manifest.classes(),
-            grid: self.grid.spec(self.seed),
+            grid: self.grid.spec(self.seed, Some(manifest)),
         }
     }
 
@@ -267,17 +256,29 @@ impl JobFlags {
     }
 }
 
+/// Fails if a job's flags do not suit its corpus.
+pub fn check_spec(spec: &JobSpec) -> Result<()> {
+    match &spec.grid {
+        Some(grid) => grid.check(&spec.sizes)?,
+        None => ensure!(
+            spec.is_valid(),
+            "a job with 2^32 samples or more needs --readers, and may then have 16 billion"
+        ),
+    }
+    Ok(())
+}
+
 /// A real corpus, or a generated one.
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Corpus")]
 pub struct CorpusFlags {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = location(), required_unless_present = "samples", conflicts_with_all = ["samples", "sample_size", "sigma"])]
+    #[arg(long, value_parser = location(), required_unless_present_any = ["samples", "source"], conflicts_with_all = ["samples", "sample_size", "sigma"])]
     pub corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
     /// Generate this many samples of incompressible content
-    #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude"])]
+    #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude", "source"])]
     pub samples: Option<u64>,
     /// Their mean size
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
@@ -289,8 +290,8 @@ pub struct CorpusFlags {
 
 impl CorpusFlags {
     pub fn spec(&self, seed: u64) -> Result<CorpusSpec> {
-        if let Some(corpus) = &self.corpus {
-            return Ok(self.selection.of(corpus));
+        if self.samples.is_none() {
+            return Ok(self.selection.of(&self.selection.location(self.corpus.as_ref())?));
         }
         let (samples, mean_bytes) = (self.samples.unwrap_or(0), self.sample_size.unwrap_or(0));
         let synthetic = Synthetic { samples, mean_bytes, sigma: self.sigma.unwrap_or(0.0), seed };

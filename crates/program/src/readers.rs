@@ -1,6 +1,8 @@
 //! The flags of a job that has readers.
 
-use reshuffle_plan::grid::{GridKey, GridSpec};
+use anyhow::{Result, bail, ensure};
+use reshuffle_corpus::{Location, Manifest};
+use reshuffle_plan::grid::{GridKey, GridSpec, Source, Weight};
 
 use crate::flags::to_args;
 
@@ -15,19 +17,70 @@ pub struct ReaderFlags {
     #[arg(long, value_name = "V", allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(GridSpec::MAX_READERS)))]
     pub readers: Option<u32>,
+    /// Deliver each epoch in so many parts, so that a disk may be smaller than a slice [default: 1]
+    // A disk then needs 2 / R slices and the spare. Off, since an epoch is released before its slices are whole.
+    // Give it if a slice does not fit. See journal/the-grid-planner.md.
+    #[arg(long, value_name = "R", requires = "readers", allow_negative_numbers = true)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(GridSpec::MAX_ROUNDS)))]
+    pub rounds: Option<u32>,
+    /// Read that --source so many times an epoch, such as web=0.3 or books=2.5; may be repeated [default: 1]
+    #[arg(long, value_name = "NAME=W", requires = "readers", value_parser = weight_of_source)]
+    pub repeat: Vec<(String, Weight)>,
 }
 
 impl ReaderFlags {
-    pub fn spec(&self, seed: u64) -> Option<GridSpec> {
-        Some(GridSpec::new(self.readers?, seed))
+    /// Without a manifest, the corpus counts as one source.
+    pub fn spec(&self, seed: u64, manifest: Option<&Manifest>) -> Option<GridSpec> {
+        let sources = manifest.into_iter().flat_map(Manifest::parts).map(|part| Source {
+            name: part.name.clone(),
+            samples: part.manifest.sizes().samples(),
+            weight: self.repeat.iter().find(|(name, _)| *name == part.name).map_or(Weight::ONE, |it| it.1),
+            added_at: None,
+        });
+        Some(GridSpec {
+            rounds: self.rounds(),
+            sources: sources.collect(),
+            ..GridSpec::new(self.readers?, seed)
+        })
     }
 
     pub fn key(&self) -> Option<GridKey> {
-        Some(GridKey::new(self.readers?, 1, []))
+        let weights = self.repeat.iter().map(|(name, weight)| (name.as_str(), *weight));
+        Some(GridKey::new(self.readers?, self.rounds(), weights))
+    }
+
+    pub fn rounds(&self) -> u32 {
+        self.rounds.unwrap_or(1)
+    }
+
+    /// Fails unless sources and weights go together.
+    pub fn check_sources(&self, corpus: &Location) -> Result<()> {
+        let names = match corpus {
+            Location::Mixture(sources) => Vec::from_iter(sources.iter().map(|source| source.name())),
+            _ => Vec::new(),
+        };
+        ensure!(names.is_empty() || self.readers.is_some(), "--source needs --readers; or give one --corpus");
+        for (number, (name, _)) in self.repeat.iter().enumerate() {
+            if !names.contains(&name.as_str()) {
+                bail!("--repeat names {name:?}, which is no --source; correct the name");
+            }
+            ensure!(self.repeat[..number].iter().all(|it| it.0 != *name), "--repeat names {name} twice");
+        }
+        Ok(())
     }
 
     /// The same flags again, for a master's command line.
     pub fn to_args(&self) -> Vec<String> {
-        to_args([("--readers", self.readers.map(|it| it.to_string()))])
+        let numbers = [("--readers", self.readers), ("--rounds", self.rounds)];
+        let mut weights =
+            Vec::from_iter(self.repeat.iter().map(|(name, it)| format!("--repeat={name}={it}")));
+        weights.sort();
+        [to_args(numbers.map(|(flag, number)| (flag, number.map(|it| it.to_string())))), weights].concat()
     }
+}
+
+pub fn weight_of_source(text: &str) -> Result<(String, Weight), String> {
+    let (name, weight) =
+        text.split_once('=').ok_or("write a source's name and its weight, such as web=0.3")?;
+    Ok((name.into(), weight.parse::<Weight>().map_err(|error| error.to_string())?))
 }

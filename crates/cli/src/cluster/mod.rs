@@ -75,7 +75,7 @@ impl Cluster {
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
     ) -> Result<Self> {
-        job.check()?;
+        job.check(Some(&corpus.location))?;
         job.check_workers(nodes.workers.count())?;
         host::allow_many_files();
         let security = nodes.security.load(&[Role::Operator])?;

@@ -12,8 +12,8 @@ use reshuffle_program::{
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(value_parser = flags::location())]
-    corpus: Location,
+    #[arg(value_parser = flags::location(), required_unless_present = "source")]
+    corpus: Option<Location>,
     /// Where to put the manifest: a path, or a URL, which is written only once [default: in the user's cache, where
     /// jobs look for it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
@@ -29,7 +29,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let corpus = args.selection.of(&args.corpus).staged_by_default_in(default_staging_root());
+    let corpus = args
+        .selection
+        .of(&args.selection.location(args.corpus.as_ref())?)
+        .staged_by_default_in(default_staging_root());
     let place = args.manifest.unwrap_or_else(|| ManifestPlace::Path(corpus.default_manifest_path()));
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };

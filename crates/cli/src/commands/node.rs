@@ -57,7 +57,7 @@ impl FollowerFlags {
 #[derive(clap::Args)]
 pub struct CorpusFlags {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = flags::location(), required = true)]
+    #[arg(long, value_parser = flags::location(), required_unless_present = "source")]
     corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
@@ -68,8 +68,9 @@ pub struct CorpusFlags {
 
 impl CorpusFlags {
     /// Only a master can do without.
-    pub fn is_given(&self) -> bool {
-        self.corpus.is_some()
+    pub fn location(&self) -> Result<Option<Location>> {
+        let is_given = self.corpus.is_some() || self.selection.has_sources();
+        is_given.then(|| self.selection.location(self.corpus.as_ref())).transpose()
     }
 
     pub fn names_a_manifest(&self) -> bool {
@@ -77,7 +78,7 @@ impl CorpusFlags {
     }
 
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
-        let corpus = self.selection.of(self.corpus.as_ref().context("give --corpus")?);
+        let corpus = self.selection.of(&self.location()?.context("give --corpus")?);
         let usual = corpus.default_manifest_path();
         let manifest = match &self.manifest {
             None => usual,

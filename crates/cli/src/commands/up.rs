@@ -15,8 +15,8 @@ use crate::cluster::Cluster;
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = flags::location())]
-    corpus: Location,
+    #[arg(long, value_parser = flags::location(), required_unless_present = "source")]
+    corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
     /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let corpus = args.selection.of(&args.corpus);
+    let corpus = args.selection.of(&args.selection.location(args.corpus.as_ref())?);
     let mut cluster = Cluster::start(
         &args.dir,
         &corpus,

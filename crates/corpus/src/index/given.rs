@@ -48,6 +48,9 @@ pub fn check_files(
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
         (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
+        (Storage::Mixture(sources), _) => {
+            return crate::mixture::check_files(sources, selection, manifest, strays, has_copies, progress);
+        }
         _ => return Err(manifest.of_another_corpus()),
     };
     let has_other_flags = *selection != indexed.selection;

@@ -32,6 +32,7 @@ use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     error::shown,
     manifest::{Origin, beside},
+    mixture,
     progress::ProgressMeter,
     source::{self, Patience, Storage},
 };
@@ -74,6 +75,7 @@ pub fn remake(
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
     let draft = match &storage {
         Storage::Synthetic(synthetic) => synthetic::index(synthetic, &draft_path, &meter)?,
+        Storage::Mixture(sources) => mixture::index(sources, &draft_path, &options, progress)?,
         Storage::Files(source) => {
             files::index(&**source, existing(manifest_path)?, &draft_path, &options, &meter)?
         }
@@ -155,7 +157,7 @@ fn open_or_make(
         if is_current(&manifest, &options.selection)? {
             return Ok(manifest);
         }
-        if manifest.is_of_an_earlier_version() && options.has_begun {
+        if manifest.is_of_an_earlier_version() && options.has_begun || !manifest.parts().is_empty() {
             return check_files(location, &options.selection, &manifest, Strays::Refuse, true, progress)
                 .map(|_| manifest);
         }
@@ -166,6 +168,7 @@ fn open_or_make(
     match (&storage, existing(manifest_path)?) {
         (_, Some(manifest)) if !options.refresh && is_current(&manifest, &options.selection)? => Ok(manifest),
         (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
+        (Storage::Mixture(sources), _) => mixture::index(sources, manifest_path, options, progress),
         (Storage::Files(source), Some(old)) if !options.refresh && old.is_of_an_earlier_version() => {
             setting_aside(manifest_path, || files::index(&**source, None, manifest_path, options, &meter))
         }
@@ -197,6 +200,7 @@ fn is_current(
         (Storage::Files(source), Origin::Files(files)) => {
             Ok(!manifest.is_of_an_earlier_version() && listing::is_unchanged(&**source, files, meter)?)
         }
+        (Storage::Mixture(_), Origin::Mixture(_)) => Ok(false),
         _ => Err(manifest.of_another_corpus()),
     }
 }

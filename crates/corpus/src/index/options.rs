@@ -34,6 +34,7 @@ impl IndexOptions {
     pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;
         let (problem, remedy) = match (location, format, window) {
+            (Location::Mixture(_), ..) => return Ok(()),
             (Location::Synthetic(_), ..) if !self.selection.identity().is_empty() => (
                 "is generated, and has no files to select from",
                 "drop --format, --exclude and --columns, and any --validation",

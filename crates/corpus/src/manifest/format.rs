@@ -11,7 +11,7 @@
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
-use super::earlier;
+use super::{earlier, parts::Mixed};
 use crate::{
     Selection, Synthetic,
     doubt::Doubt,
@@ -47,6 +47,7 @@ pub struct Summary {
 pub enum Origin {
     Synthetic(Synthetic),
     Files(Files),
+    Mixture(Mixed),
 }
 
 /// What a manifest knows of its corpus's files, beyond what the entries say.
@@ -160,6 +161,7 @@ impl Origin {
         match self {
             Self::Synthetic(_) => Selection::default(),
             Self::Files(files) => files.selection.clone(),
+            Self::Mixture(mixed) => mixed.selection.clone(),
         }
     }
 }

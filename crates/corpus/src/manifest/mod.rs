@@ -2,6 +2,7 @@
 
 mod earlier;
 mod format;
+mod parts;
 mod read;
 mod shared;
 #[cfg(test)]
@@ -11,6 +12,7 @@ mod write;
 pub(crate) use format::{
     Entry, FIRST_VERSION, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION,
 };
+pub(crate) use parts::{Part, key_under, locate, write_mixture};
 pub use read::Manifest;
 pub use shared::SharedManifest;
 pub(crate) use write::{Draft, beside};

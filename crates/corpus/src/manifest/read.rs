@@ -3,6 +3,7 @@
 use std::{
     fmt, fs,
     io::{BufReader, Read},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -14,6 +15,7 @@ use super::format::{
     Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
     VERSION, slot_offset, slot_seed,
 };
+use super::parts::{Part, key_under, locate, shared_classes};
 use crate::{
     CorpusError, Selection,
     error::shown,
@@ -28,7 +30,10 @@ pub struct Manifest(pub(super) Arc<Opened>);
 
 pub(super) struct Opened {
     path: PathBuf,
-    file: fs::File,
+    file: Arc<fs::File>,
+    /// Where it begins in the file, which is not at 0 for one source of a mixture.
+    start: u64,
+    parts: Vec<Part>,
     version: u8,
     pub summary: Summary,
 }
@@ -46,10 +51,19 @@ impl Manifest {
                     remedy,
                 )
             })?;
+        let bytes = file.metadata().map_or(0, |metadata| metadata.len());
+        Self::within(path, file.into(), 0..bytes)
+    }
+
+    fn within(
+        path: &Path,
+        file: Arc<fs::File>,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Self, CorpusError> {
         let mut header = [0; HEADER_BYTES];
         let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
-        if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(MAGIC) {
-            if has_lost_its_start(&file) {
+        if file.read_exact_at(&mut header, start).is_err() || !header.starts_with(MAGIC) {
+            if start > 0 || has_lost_its_start(&file, end) {
                 return Err(bad("has lost its start"));
             }
             return Err(CorpusError::unusable(
@@ -62,8 +76,23 @@ impl Manifest {
         if !(FIRST_VERSION..=VERSION).contains(&version) {
             return Err(CorpusError::OtherVersion { path: path.into(), found: version, ours: VERSION });
         }
-        let summary = read_summary(&file, version).ok_or_else(|| bad("is damaged or cut short"))?;
-        Ok(Self(Arc::new(Opened { path: path.into(), file, version, summary })))
+        let summary =
+            read_summary(&file, start..end, version).ok_or_else(|| bad("is damaged or cut short"))?;
+        let mut parts = Vec::new();
+        if let Origin::Mixture(mixed) = &summary.origin {
+            for (name, range) in mixed.parts.iter().cloned() {
+                if start > 0 || range.start == 0 || range.end > end {
+                    return Err(bad("has a source out of place"));
+                }
+                parts.push(Part { name, manifest: Self::within(path, file.clone(), range)? });
+            }
+        }
+        Ok(Self(Arc::new(Opened { path: path.into(), file, start, parts, version, summary })))
+    }
+
+    /// The sources, if it is of a mixture.
+    pub fn parts(&self) -> &[Part] {
+        &self.0.parts
     }
 
     pub fn path(&self) -> &Path {
@@ -81,6 +110,7 @@ impl Manifest {
     }
 
     pub fn warn_of_what_it_leaves_out(&self) {
+        self.parts().iter().for_each(|part| part.manifest.warn_of_what_it_leaves_out());
         if let Origin::Files(files) = self.origin() {
             for notice in &files.findings.notices {
                 tracing::warn!("{}", printable(notice.as_bytes()));
@@ -108,6 +138,7 @@ impl Manifest {
         match self.origin() {
             Origin::Files(files) => files.classes.clone(),
             Origin::Synthetic(_) => Classes::default(),
+            Origin::Mixture(_) => shared_classes(self.parts()),
         }
     }
 
@@ -119,7 +150,7 @@ impl Manifest {
     pub fn size(&self, sample: SampleId) -> u64 {
         match self.origin() {
             Origin::Synthetic(synthetic) if sample < synthetic.samples => synthetic.size(sample),
-            _ => self.entry(sample).map_or_else(|_| self.sizes().estimate(sample), |entry| entry.size),
+            _ => self.label(sample).map_or_else(|_| self.sizes().estimate(sample), |label| label.size),
         }
     }
 
@@ -129,6 +160,10 @@ impl Manifest {
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+        if let Some((source, own_id)) = locate(self.parts().iter().map(|it| it.manifest.sizes()), sample) {
+            let Part { name, manifest } = &self.parts()[source];
+            return manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own });
+        }
         self.entry(sample).map(|Entry { size, hash, key, .. }| Label { sample, size, hash, key })
     }
 
@@ -143,7 +178,7 @@ impl Manifest {
         }
         let read = |offset, bytes| {
             let mut sealed = vec![0; bytes];
-            match self.0.file.read_exact_at(&mut sealed, offset) {
+            match self.0.file.read_exact_at(&mut sealed, self.0.start.saturating_add(offset)) {
                 Ok(()) => Ok(unseal(&sealed, slot_seed(*salt, sample))),
                 Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => Ok(None),
                 Err(cause) => Err(CorpusError::reading(self.path(), cause)),
@@ -174,22 +209,22 @@ impl Manifest {
 }
 
 /// Whether a file with no header may be replaced: it has only zeros, or zeros and then the end of a manifest.
-fn has_lost_its_start(file: &fs::File) -> bool {
+fn has_lost_its_start(file: &fs::File, bytes: u64) -> bool {
     if !file.metadata().is_ok_and(|it| it.is_file()) {
         return false;
     }
     match BufReader::new(file).bytes().position(|byte| !matches!(byte, Ok(0))) {
         Some(zeros) => {
             zeros >= HEADER_BYTES
-                && (FIRST_VERSION..=VERSION).any(|version| read_summary(file, version).is_some())
+                && (FIRST_VERSION..=VERSION).any(|version| read_summary(file, 0..bytes, version).is_some())
         }
         None => true,
     }
 }
 
-fn read_summary(file: &fs::File, version: u8) -> Option<Summary> {
+fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summary> {
     let mut length = [0; 8];
-    let end = file.metadata().ok()?.len().checked_sub(8)?;
+    let end = within.end.checked_sub(8)?;
     file.read_exact_at(&mut length, end).ok()?;
     let length = u64::from_le_bytes(length);
     let start = end.checked_sub(length)?;
@@ -200,7 +235,8 @@ fn read_summary(file: &fs::File, version: u8) -> Option<Summary> {
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
-            && slot_offset(summary.sizes.all_samples(), summary.slot_bytes) <= start
+            && slot_offset(summary.sizes.all_samples(), summary.slot_bytes)
+                <= start.saturating_sub(within.start)
     })
 }
 

@@ -8,12 +8,13 @@ pub use folder::open_without_blocking;
 pub use interface::{File, Part, Patience, Source, Stamp};
 pub use objects::LoneObject;
 
-use crate::{CorpusError, Location, Synthetic};
+use crate::{CorpusError, Location, Sources, Synthetic};
 
-/// Either a source of files or a generator of samples.
+/// A source of files, a generator of samples, or several of those.
 pub enum Storage<'a> {
     Files(Box<dyn Source>),
     Synthetic(&'a Synthetic),
+    Mixture(&'a Sources),
 }
 
 pub fn connect(location: &Location, patience: Patience) -> Result<Storage<'_>, CorpusError> {
@@ -21,6 +22,7 @@ pub fn connect(location: &Location, patience: Patience) -> Result<Storage<'_>, C
         Location::Folder(path) => Storage::Files(Box::new(folder::Folder::new(path)?)),
         Location::Objects(url) => Storage::Files(Box::new(objects::Objects::new(url, patience)?)),
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
+        Location::Mixture(sources) => Storage::Mixture(sources),
     })
 }
 

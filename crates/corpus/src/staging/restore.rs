@@ -24,6 +24,9 @@ pub fn stage(
     patience: Patience,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
+    if let Location::Mixture(sources) = location {
+        return crate::mixture::stage(sources, manifest, folder, patience, progress);
+    }
     let (Storage::Files(source), Origin::Files(files)) =
         (source::connect(location, patience)?, manifest.origin())
     else {

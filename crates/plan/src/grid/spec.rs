@@ -64,7 +64,7 @@ impl GridSpec {
     pub const VERSION: u32 = 1;
     pub const MAX_READERS: u32 = 1 << 20;
     pub const MAX_ROUNDS: u32 = 1024;
-    pub const MAX_SOURCES: usize = 1024;
+    pub const MAX_SOURCES: usize = 64;
     pub const MAX_SAMPLES: u64 = 16_000_000_000;
     /// Bounds the tables of bands and steps.
     pub const MAX_STEPS: u64 = 1 << 27;

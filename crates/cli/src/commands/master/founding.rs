@@ -6,9 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::CorpusError;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::flags::JobFlags;
+use reshuffle_program::flags::{JobFlags, check_spec};
 
 use super::identity::GivenCorpus;
 
@@ -65,9 +65,8 @@ impl Indexer {
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
         thread::spawn(move || {
-            let spec_of =
-                |manifest: Manifest| job.check_corpus(manifest.sizes()).map(|()| job.spec(&manifest));
-            _ = done.send(span.in_scope(|| corpus.index()).map(|it| spec_of(it).map_err(|it| it.to_string())))
+            let checked = |spec| check_spec(&spec).map(|()| spec).map_err(|error| error.to_string());
+            _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| checked(job.spec(&manifest))))
         });
         Ok(None)
     }

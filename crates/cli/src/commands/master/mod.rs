@@ -49,7 +49,7 @@ const STAND_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const AWAIT_A_RECORD_FOR: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]
-#[command(mut_arg("corpus", |flag| flag.required(false).required_unless_present("job")))]
+#[command(mut_arg("corpus", |flag| flag.required_unless_present("job")))]
 pub struct Args {
     /// A name that no other master of the job has
     #[arg(long, default_value = "m0", value_parser = flags::node_name)]
@@ -91,8 +91,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let members = args.workers.or(args.members).context("give --workers or --members")?;
-    args.job.check()?;
+    args.job.check(args.corpus.location()?.as_ref())?;
     args.job.check_workers(members.count())?;
+    anyhow::ensure!(args.job.grid.rounds() == 1, "--rounds can be planned, but not yet run");
+    anyhow::ensure!(args.job.grid.repeat.is_empty(), "--repeat can be planned, but not yet run");
+
     anyhow::ensure!(args.job.grid.readers.is_none(), "a job with --readers can be planned, but not yet run");
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
@@ -103,7 +106,7 @@ pub fn run(args: Args) -> Result<()> {
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
     let corpus =
-        args.corpus.is_given().then(|| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
+        args.corpus.location()?.map(|_| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
 
     let job = args.job.clone();
     let config = MasterConfig {

@@ -13,13 +13,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::Location;
+use reshuffle_corpus::{Location, Manifest};
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, Training, Warning, forecast, idle_times, least_passes, least_spare,
     steady_forecast, warnings,
 };
-use reshuffle_plan::{Budget, Classes, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, Transport},
@@ -127,12 +127,14 @@ struct Row {
 pub fn run(args: Args) -> Result<()> {
     let flags = &args.job;
     args.check()?;
-    let corpus = Samples::open(&args.corpus.spec(flags.seed)?)?;
-    flags.check_corpus(&corpus.profile)?;
+    let corpus = args.corpus.spec(flags.seed)?;
+    flags.check(Some(&corpus.location))?;
+    let corpus = Samples::open(&corpus)?;
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = args.job(&corpus, rates, validation)?;
     let with_validation = JobSpec { sizes: corpus.profile.clone(), ..job.spec.clone() };
+    flags::check_spec(&with_validation)?;
     let warnings =
         warnings(&with_validation, job.key_bytes, &job.members, &[args.disk.into()], job.transport);
     for warning in &warnings {
@@ -207,7 +209,6 @@ impl Args {
     /// Fails on flags that have no forecast.
     fn check(&self) -> Result<()> {
         let flags = &self.job;
-        flags.check()?;
         flags.check_workers(self.workers.count())?;
         ensure!(
             flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
@@ -236,8 +237,8 @@ impl Args {
                 spare: flags.spare,
                 sizes: corpus.profile.clone().without_validation(),
                 corpus: [0; 32],
-                classes: corpus.classes.clone(),
-                grid: flags.grid.spec(flags.seed),
+                classes: corpus.manifest.as_ref().map(Manifest::classes).unwrap_or_default(),
+                grid: flags.grid.spec(flags.seed, corpus.manifest.as_ref()),
             },
             members: self.workers.clone(),
             sizes: &*corpus.sizes,
@@ -305,7 +306,8 @@ struct Samples {
     profile: SizeProfile,
     sizes: Box<dyn Fn(SampleId) -> u64 + Sync>,
     key_bytes: KeyBytes,
-    classes: Classes,
+    /// A generated corpus needs none.
+    manifest: Option<Manifest>,
 }
 
 impl Samples {
@@ -314,14 +316,14 @@ impl Samples {
         if let Location::Synthetic(synthetic) = corpus.location {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
-            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, classes: Default::default() });
+            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, manifest: None });
         }
         let manifest =
             indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
         Ok(Self {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),
-            classes: manifest.classes(),
+            manifest: Some(manifest.clone()),
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }

@@ -1,0 +1,113 @@
+//! Several corpora behind one range of ids.
+
+use std::sync::{Arc, Mutex};
+
+use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus};
+
+use crate::{
+    CorpusError,
+    manifest::{key_under, locate},
+};
+
+pub struct Joined {
+    digest: [u8; 32],
+    members: Vec<Member>,
+}
+
+pub struct Member {
+    /// What its keys are to begin with.
+    pub name: Option<String>,
+    pub sizes: SizeProfile,
+    pub corpus: Arc<dyn Corpus>,
+}
+
+impl Joined {
+    pub fn new(digest: [u8; 32], members: Vec<Member>) -> Self {
+        Self { digest, members }
+    }
+
+    fn locate(&self, sample: SampleId) -> Result<(usize, SampleId), ReadError> {
+        let found = locate(self.members.iter().map(|member| &member.sizes), sample);
+        Ok(found.ok_or_else(|| CorpusError::OutOfRange { sample, part: "source".into() })?)
+    }
+
+    /// The member that has this sample, and the label that it gave.
+    fn unjoin(&self, label: &Label) -> Result<(&dyn Corpus, Label), ReadError> {
+        let (member, sample) = self.locate(label.sample)?;
+        let Member { name, corpus, .. } = &self.members[member];
+        let key = label.key.get(name.as_ref().map_or(0, |name| name.len() + 1)..).unwrap_or_default();
+        Ok((&**corpus, Label { sample, key: key.into(), ..*label }))
+    }
+}
+
+impl Corpus for Joined {
+    fn digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
+        let (member, own_id) = self.locate(sample)?;
+        let Member { name, corpus, .. } = &self.members[member];
+        let mut label = Label { sample, ..corpus.label(own_id)? };
+        if let Some(name) = name {
+            label.key = key_under(name, &label.key);
+        }
+        Ok(label)
+    }
+
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        let (corpus, label) = self.unjoin(label)?;
+        corpus.read_at(&label, offset, into)
+    }
+
+    fn changed(&self, label: &Label) -> ReadError {
+        self.unjoin(label).map_or_else(|error| error, |(corpus, label)| corpus.changed(&label))
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        self.members.iter().map(|member| member.corpus.useful_concurrency()).max().unwrap_or(1)
+    }
+
+    fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        self.members.iter().all(|member| member.corpus.remote().is_some()).then_some(self)
+    }
+}
+
+impl RemoteCorpus for Joined {
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        let (mut gathering, mut asked) = (Gathering { reads: Vec::new(), done: Some(done) }, Vec::new());
+        asked.resize(self.members.len(), (Vec::new(), Vec::new()));
+        for (position, &sample) in samples.iter().enumerate() {
+            match self.locate(sample) {
+                Ok((member, own_id)) => asked[member].extend([(position, own_id)]),
+                Err(error) => gathering.reads.push((position, Err(error))),
+            }
+        }
+        let gathering = Arc::new(Mutex::new(gathering));
+        for (member, (positions, ids)) in
+            self.members.iter().zip(asked).filter(|(_, (_, ids))| !ids.is_empty())
+        {
+            let (remote, gathering) = (member.corpus.remote().expect("all are remote"), gathering.clone());
+            let gather = move |reads: Reads| {
+                gathering.lock().expect("no holder panics").reads.extend(positions.into_iter().zip(reads))
+            };
+            remote.read_ahead(&ids, Box::new(gather));
+        }
+    }
+}
+
+/// Calls `done` when the last member lets go of it.
+struct Gathering {
+    reads: Vec<(usize, Result<Vec<u8>, ReadError>)>,
+    done: Option<Box<dyn FnOnce(Reads) + Send>>,
+}
+
+impl Drop for Gathering {
+    fn drop(&mut self) {
+        self.reads.sort_by_key(|&(position, _)| position);
+        if let Some(done) = self.done.take() {
+            done(self.reads.drain(..).map(|(_, read)| read).collect());
+        }
+    }
+}
