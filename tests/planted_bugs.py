@@ -117,7 +117,10 @@ BUGS = {
     "leave a missed sample until the stream ends": [
         ("master/src/director/mod.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
-    "release without reading back": [(CACHE, "self.checks.distrust(now, older_than);", "")],
+    "release without reading back": [
+        (CACHE, "self.checks.trust.note_release(now);", ""),
+        (CACHE, "self.checks.trust.note_request(now)", ""),
+    ],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
         MASTERS_IGNORE_THE_TERM,

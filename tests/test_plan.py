@@ -96,13 +96,13 @@ def test_idle_time_is_forecast_for_each_choice_of_early_start_and_discarding():
     assert f"{both['idle_s']:.2f} s" in run(job).stdout
 
 
-def test_each_wait_lasts_until_the_slice_has_been_read_back():
+def test_trainers_wait_for_a_read_back_that_outlasts_their_epoch():
     job = "plan --workers 8 --samples 800 --sample-size 1MB --train-s 600"
     waits = [
-        {row["wait_s"] for row in ask(f"{job} --disk-rate 50MB/s {flags}")["idle"] if row["discard"]}
-        for flags in ["", "--trust-hashes-for 30d"]
+        {row["wait_s"] for row in ask(f"{job} {flags}")["idle"] if row["discard"]}
+        for flags in ["--disk-rate 100KB/s", "--disk-rate 50MB/s"]
     ]
-    assert min(waits[0]) == 2 > 10 * max(waits[1])
+    assert min(waits[0]) >= 1000 - 600 and max(waits[1]) < 0.2
     assert "read back its 100 MB" in run(job).stdout
 
 

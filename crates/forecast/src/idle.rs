@@ -22,7 +22,7 @@ pub struct Training {
     /// What an epoch takes if they never wait.
     pub epoch_s: f64,
     pub epochs: u32,
-    /// A sample that was hashed longer ago than this, when they ask, is read back before the release.
+    /// If an epoch is longer than this, the coming slice is read back towards its end.
     pub trust_hashes_s: f64,
 }
 
@@ -63,10 +63,10 @@ pub fn idle_times(job: &Job, forecast: &Forecast, training: Training) -> Result<
     Ok(times)
 }
 
-/// The most time that a disk takes to read the coming slice back, once trainers have asked for it.
+/// What is left of reading the coming slice back when trainers ask for it, if that takes longer than they train.
 fn read_back_s(job: &Job, training: Training) -> f64 {
     let rate = job.rates.disk.filter(|_| training.epoch_s > training.trust_hashes_s);
-    rate.map_or(0.0, |rate| job.slice_bytes() * 8.0 / rate as f64)
+    rate.map_or(0.0, |rate| (job.slice_bytes() * 8.0 / rate as f64 - training.epoch_s).max(0.0))
 }
 
 /// One epoch of training, beside the stream that leads to the next.

@@ -270,7 +270,7 @@ pub struct NodeFlags {
     /// Each worker's budget for samples [default: its slice plus the spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     pub disk: Option<u64>,
-    /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
+    /// How long a hash vouches for a sample of the next epoch, beyond one read of the slice. Older ones are read back
     /// [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
     pub trust_hashes_for: Option<Duration>,
@@ -309,7 +309,7 @@ pub struct DiskFlags {
     #[arg(long, value_name = "SLICES", value_parser = spare, allow_negative_numbers = true)]
     #[arg(conflicts_with = "disk")]
     own_spare: Option<f64>,
-    /// Before an epoch, read back the samples that were last hashed longer than this before trainers asked for it
+    /// How long a hash vouches for a sample of the next epoch, beyond one read of the slice. Older ones are read back
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration, allow_hyphen_values = true)]
     pub trust_hashes_for: Duration,
 }

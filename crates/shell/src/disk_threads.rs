@@ -9,13 +9,14 @@ use std::{
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::Waker;
 use reshuffle_store::Disk;
-use reshuffle_worker::{DiskPool, Done, Task};
+use reshuffle_worker::{DiskPool, Done, MOST_WIDTH, Task};
 
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
 /// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
 pub struct DiskThreads {
     disk: Arc<dyn Disk>,
     waker: Arc<Waker>,
+    width: usize,
     threads: usize,
     under_way: usize,
     tasks: (Sender<Task>, Receiver<Task>),
@@ -24,7 +25,9 @@ pub struct DiskThreads {
 
 impl DiskThreads {
     pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>) -> Self {
-        Self { disk, waker, threads: 0, under_way: 0, tasks: unbounded(), outcomes: unbounded() }
+        // Half of the cores are left to the trainers.
+        let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
+        Self { disk, waker, width, threads: 0, under_way: 0, tasks: unbounded(), outcomes: unbounded() }
     }
 
     fn start_thread(&mut self) {
@@ -57,6 +60,10 @@ impl DiskPool for DiskThreads {
             self.start_thread();
         }
         self.tasks.0.send(task).expect("the pool keeps a receiver");
+    }
+
+    fn width(&self) -> usize {
+        self.width
     }
 
     fn finished(&mut self) -> Option<Done> {

@@ -40,6 +40,7 @@ pub(crate) struct Holdings {
     split: FxHashMap<RecordId, Box<[(u64, u64)]>>,
     key_bytes: u64,
     extents: u64,
+    unverified: usize,
 }
 
 /// A [`Held`] with only its first extent's offset.
@@ -57,6 +58,10 @@ pub(crate) struct Packed {
 impl Holdings {
     pub fn len(&self) -> usize {
         self.packed.len()
+    }
+
+    pub fn has_unverified(&self) -> bool {
+        self.unverified > 0
     }
 
     pub fn mean_key_bytes(&self) -> u64 {
@@ -102,6 +107,7 @@ impl Holdings {
 
     pub fn mark_verified(&mut self, sample: RecordId, round: Round) {
         let packed = self.packed.get_mut(&sample).expect("only held samples are verified");
+        self.unverified -= usize::from(packed.verified_in.is_none());
         packed.verified_in = packed.verified_in.max(Some(round));
     }
 
@@ -112,6 +118,7 @@ impl Holdings {
             .packed
             .insert(sample, Packed { copy, slot, offset, size, key_bytes, is_recovered, verified_in });
         assert!(replaced.is_none(), "sample {sample} is held twice");
+        self.unverified += usize::from(verified_in.is_none());
         self.key_bytes += u64::from(key_bytes);
         self.extents += extents.len() as u64;
         if extents.len() > 1 {
@@ -123,6 +130,7 @@ impl Holdings {
         let packed = self.packed.remove(&sample)?;
         let held = self.unpack(sample, &packed);
         self.split.remove(&sample);
+        self.unverified -= usize::from(held.verified_in.is_none());
         self.key_bytes -= u64::from(held.key_bytes);
         self.extents -= held.extents.len() as u64;
         Some(held)

@@ -107,6 +107,16 @@ impl Store {
         Some(self.held.get(sample.into())?.extents)
     }
 
+    /// Where it begins in the data file.
+    pub fn offset_of(&self, sample: RecordId) -> Option<u64> {
+        Some(self.held.peek(sample)?.offset)
+    }
+
+    /// Whether any held sample has never been hashed by this process.
+    pub fn has_unverified(&self) -> bool {
+        self.held.has_unverified()
+    }
+
     pub fn is_written(&self, sample: impl Into<RecordId>) -> bool {
         self.held.peek(sample.into()).is_some_and(|held| held.copy < self.written_before)
     }
@@ -298,11 +308,6 @@ impl Store {
 
     pub fn finish_list(&mut self, listed: Listed) -> Vec<(RecordId, Verdict<Name>)> {
         self.judge(listed.copies)
-    }
-
-    /// Sorts held samples by where they begin in the data file, which is the quickest order to read them in.
-    pub fn sort_by_offset(&self, samples: &mut [RecordId]) {
-        samples.sort_by_cached_key(|&sample| self.held.peek(sample).map(|held| held.offset));
     }
 
     pub(crate) fn begin_write_or_erasure(&mut self) -> WriteTask {

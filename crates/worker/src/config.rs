@@ -20,7 +20,8 @@ pub struct WorkerConfig {
     pub memory: Memory,
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.
     pub fresh_store_identity: u64,
-    /// A sample that was last hashed longer than this before trainers ask for its epoch is read back first.
+    /// When the worker says that it is ready, no hash of the slice is older than this and one read of the slice,
+    /// unless it was made after trainers asked.
     pub trust_hashes_for: Duration,
     pub trainer_files: TrainerFiles,
     /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.

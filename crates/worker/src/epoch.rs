@@ -6,7 +6,7 @@
 //! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
 //! them: they keep the one [`InHand`] until all have asked for another. After a restart they say which that is.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
 use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share};
@@ -485,7 +485,7 @@ impl EpochState {
             cache.drop_undecoded_blocks();
         }
         if mem::take(&mut self.has_new_release) {
-            cache.distrust_hashes(now, Duration::ZERO);
+            cache.distrust_hashes(now);
         }
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
         for sample in handed_over {

@@ -69,7 +69,7 @@ pub struct Worker {
     needs: NeedsReporter,
     trainers: TrainerSessions,
     validation: ValidationSessions,
-    /// What all local ranks had asked for, as of the last turn.
+    /// The coming slice, if all local ranks had asked for it as of the last turn.
     asking: Option<Portion>,
     last_report: WorkerReport,
     /// The last that this master was sent.
@@ -280,7 +280,7 @@ impl Worker {
         match done {
             Done::Open(outcome) => {
                 let spec = self.spec.as_ref().expect(BEGUN);
-                match self.storage.finish_opening(now, *outcome, spec, self.memory) {
+                match self.storage.finish_opening(now, *outcome, spec, self.memory, self.trust_hashes_for) {
                     Ok(()) => {}
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
                     Err(error @ OpenError::OtherJob) => {
@@ -375,12 +375,11 @@ impl Worker {
             self.receiver.fill_gaps(now, released, cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
-        let asking = self.trainers.asking(state).cloned();
-        if mem::replace(&mut self.asking, asking) != self.asking && self.asking.is_some() {
-            cache.distrust_hashes(now, self.trust_hashes_for);
-            if state.is_in_effect() && self.asking.as_ref() == state.coming() {
-                cache.read_slice_back();
-            }
+        let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
+        cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());
+        let asking = self.trainers.asking(state).filter(|&it| Some(it) == state.coming()).cloned();
+        if mem::replace(&mut self.asking, asking) != self.asking {
+            cache.set_is_asked_for(now, self.asking.is_some());
         }
         self.validation.serve(now, state, cache, pool, out);
         if state.is_in_effect() {

@@ -51,5 +51,5 @@ pub use self::{
     config::{TrainerFiles, WorkerConfig},
     event_loop::Worker,
     job_record::WorkerRecord,
-    tasks::{DiskPool, Done, InlinePool, Task},
+    tasks::{DiskPool, Done, InlinePool, MOST_WIDTH, Task},
 };

@@ -72,13 +72,19 @@ impl Storage {
         outcome: Result<Store, OpenError>,
         spec: &JobSpec,
         memory: Memory,
+        trust_hashes_for: Duration,
     ) -> Result<(), OpenError> {
         let Self::Opening { failure } = self else { unreachable!("nobody began to open the store") };
         let failing_since = failure.as_ref().map(|failure| failure.since);
         match outcome {
             Ok(store) => {
                 tracing::info!(recovery = ?store.recovery(), "opened the store");
-                *self = Self::Open(Box::new(SampleCache::new(store, spec.sizes.clone(), memory)));
+                *self = Self::Open(Box::new(SampleCache::new(
+                    store,
+                    spec.sizes.clone(),
+                    memory,
+                    trust_hashes_for,
+                )));
             }
             Err(error @ OpenError::Io(_)) => {
                 if failing_since.is_none() {

@@ -253,6 +253,15 @@ impl DiskPlan {
         self.sorted(|entry| entry.place == Place::Slice)
     }
 
+    /// What is held of it.
+    pub fn held_of_slice(&self) -> Vec<RecordId> {
+        self.sorted(|entry| entry.held && entry.place == Place::Slice)
+    }
+
+    pub fn is_in_slice(&self, record: RecordId) -> bool {
+        self.is(record, |entry| entry.place == Place::Slice)
+    }
+
     /// (held, all) samples of the coming slice.
     pub fn slice_progress(&self) -> (u32, u32) {
         (self.slice_samples - self.slice_missing, self.slice_samples)

@@ -69,7 +69,8 @@ impl DiskPlan {
         self.trainers_discard() && self.outgoing_samples > 0 && !self.has_room(self.outgoing_bytes / 4)
     }
 
-    pub(super) fn unread_samples(&self) -> u32 {
+    /// Of the slice that trainers read, those that they have yet to discard.
+    pub fn unread_samples(&self) -> u32 {
         self.pinned_samples - self.kept_discards.len() as u32
     }
 

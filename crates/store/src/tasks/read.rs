@@ -79,19 +79,27 @@ pub struct Checked {
 
 impl CheckTask {
     pub fn run(self, disk: &dyn Disk) -> Checked {
-        let Self { copies, source, round } = self;
+        let Self { mut copies, source, round } = self;
         let (mut index, mut chunk) = (Reader::new(disk), Vec::new());
         let mut device = DeviceReader::expecting(disk, copies.iter().flat_map(|held| held.extents.clone()));
-        let mut check = |held: &Held| {
-            let Some(record) = index.record_of(held)? else { return Ok(None) };
+        // Each of the two files is read from front to back.
+        copies.sort_unstable_by_key(|held| held.slot);
+        let with_hash = |held: Held| (index.record_of(&held).map(|record| record.map(|it| it.hash)), held);
+        let mut copies = Vec::from_iter(copies.into_iter().map(with_hash));
+        copies.sort_by_cached_key(|(_, held)| held.extents.first().map(|&(offset, _)| offset));
+        let mut check = |hash: Finding<[u8; 32]>, held: &Held| {
+            let Some(hash) = hash? else { return Ok(None) };
             let is_intact = match source {
-                Source::PageCache => data::has_hash(disk, &held.extents, &record.hash, &mut chunk)?,
-                Source::Device => device.has_hash(&held.extents, &record.hash)?,
+                Source::PageCache => data::has_hash(disk, &held.extents, &hash, &mut chunk)?,
+                Source::Device => device.has_hash(&held.extents, &hash)?,
             };
             Ok(is_intact.then_some(()))
         };
-        let findings: Vec<_> = copies.iter().map(&mut check).collect();
-        Checked { copies: copies.into_iter().zip(findings).collect(), source, round }
+        let findings = copies.into_iter().map(|(hash, held)| {
+            let finding = check(hash, &held);
+            (held, finding)
+        });
+        Checked { copies: findings.collect(), source, round }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
+use reshuffle_plan::RecordId;
 
 use crate::{
     data,
@@ -42,6 +43,11 @@ pub struct Written {
 }
 
 impl WriteTask {
+    /// The samples that it completes, and where each begins in the data file.
+    pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> {
+        self.records.iter().map(|(_, it)| (it.sample, it.extents.first().map_or(0, |&(offset, _)| offset)))
+    }
+
     pub fn run(self, disk: &dyn Disk) -> Written {
         let outcome = self.write(disk);
         let index_bytes = if outcome.is_ok() { 0 } else { disk.len(File::Index).unwrap_or(0) };

@@ -10,7 +10,7 @@ use reshuffle_plan::{Label, Mask};
 use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
-use crate::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, MOST_DECODES};
+use crate::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock};
 
 const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
@@ -86,9 +86,8 @@ impl Backlog {
     }
 
     /// Absent if too little waits, or enough is being decoded.
-    pub fn begin_decode(&mut self, now: Time, contents: &Contents) -> Option<DecodeTask> {
-        if self.waiting.is_empty()
-            || self.decoding.iter().filter(|batch| batch.is_none()).count() >= MOST_DECODES
+    pub fn begin_decode(&mut self, now: Time, at_once: usize, contents: &Contents) -> Option<DecodeTask> {
+        if self.waiting.is_empty() || self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once
         {
             return None;
         }

@@ -1,54 +1,69 @@
 //! Which held samples to read back and hash, and in what order.
 //!
-//! Time is counted in *rounds*: a new one begins each second. Before the worker is ready, every sample of the
-//! coming slice must have been hashed, on arrival or by a check, in a round that is still trusted. A release ends
-//! the trust in all rounds so far, and the trainers' request in all but the last few. A restarted
-//! worker has hashed nothing, so it checks all that it holds, beginning with what the stream needs first.
+//! Before the worker is ready, every sample of the coming slice must have a hash that is still trusted, made on its
+//! arrival or by a check. A restarted worker has hashed nothing, so it checks all that it holds, beginning with what
+//! the stream needs first.
 //!
-//! Reading back keeps step with the stream. At full speed it would take the disk just after a release, when
-//! trainers have nothing prefetched. See `journal/reading-back.md`.
+//! Reading back keeps step with the stream until the epoch's end is near. At full speed it would take the disk just
+//! after a release, when trainers have nothing prefetched. See `journal/reading-back.md`.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `trust` | which hashes count, and which to renew |
+//! | `rounds` | how old a hash is |
+//! | `epoch_end` | when trainers will ask |
+//! | `queue` | which sample is next |
+
+mod epoch_end;
+mod queue;
+mod rounds;
+mod trust;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    iter,
     time::Duration,
 };
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::{
-    READ_ERRORS_MAY_LAST, Round, Verdict,
-    tasks::{CheckTask, Checked, Source},
+    READ_ERRORS_MAY_LAST, Round, Store, Verdict,
+    tasks::{CheckTask, Checked, Source, WriteTask},
 };
 
+use self::{queue::CheckQueue, rounds::EXPIRED, trust::Trust};
 use super::contents::Contents;
 use crate::tasks::Priority;
 
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
-const ROUND_LASTS: Duration = ms(1000);
-const MOST_ROUNDS: usize = 4096;
-const BATCH_BYTES: u64 = 16 << 20;
-const BATCH_SAMPLES: usize = 4096;
+const BATCH_BYTES: u64 = 8 << 20;
+const BATCH_SAMPLES: usize = 8192;
 /// For each byte that arrives. An epoch brings a slice, so even all of one is read back by the stream's middle.
 const CREDIT_PER_BYTE: u64 = 2;
 const LEAST_CREDIT_BYTES: u64 = 1 << 20;
 /// A stream that brings nothing for so long is not waited for.
 const STREAM_IS_IDLE_AFTER: Duration = ms(1000);
+/// A disk that ends no check for so long is not reading the slice, so hashes age again.
+const DISK_HANGS_AFTER: Duration = ms(5000);
 
 pub struct Checks {
-    pub round: Round,
-    /// The first round whose hashes still count.
-    trusted_from: Round,
-    /// When the rounds began, from that one on. The oldest of very many are left out.
-    begun_at: VecDeque<(Time, Round)>,
+    pub trust: Trust,
     urgent: BTreeSet<RecordId>,
     urgent_running: BTreeSet<RecordId>,
-    /// Drafts that have been completed, and have yet to be hashed for the first time.
+    /// Drafts that have been completed, and have yet to pass their hash.
     arrived: BTreeSet<RecordId>,
-    /// Unverified side information in stream order, and then the coming slice.
-    before_ready: VecDeque<RecordId>,
+    /// Side information that may be unverified, in stream order.
+    side_information: VecDeque<RecordId>,
+    /// All that is held of the coming slice, but for what is being checked.
+    slice: CheckQueue,
     /// All else that is unverified.
-    afterwards: VecDeque<RecordId>,
-    background: Background,
+    afterwards: CheckQueue,
+    /// The checks in the background, by their numbers.
+    running: BTreeMap<u64, Running>,
+    begun: u64,
+    /// When one of the slice last began or ended.
+    slice_read_at: Time,
     /// For each held sample whose last check met a read error, when the first in that row did.
     unreadable_since: BTreeMap<RecordId, Time>,
     paused_until: Time,
@@ -57,26 +72,26 @@ pub struct Checks {
     follows_stream_until: Time,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Background {
-    Idle,
-    CheckingBeforeReady,
-    CheckingAfterwards,
+#[derive(Clone, Copy)]
+enum Running {
+    SideInformation,
+    Slice { oldest_hash: Round, bytes: u64 },
+    Afterwards,
 }
 
 impl Checks {
-    pub fn new() -> Self {
-        let (urgent, urgent_running, before_ready, afterwards) = Default::default();
+    pub fn new(trust_hashes_for: Duration) -> Self {
         Self {
-            round: Round::MIN,
-            trusted_from: Round::MIN,
-            begun_at: VecDeque::new(),
-            urgent,
-            urgent_running,
+            trust: Trust::new(trust_hashes_for),
+            urgent: BTreeSet::new(),
+            urgent_running: BTreeSet::new(),
             arrived: BTreeSet::new(),
-            before_ready,
-            afterwards,
-            background: Background::Idle,
+            side_information: VecDeque::new(),
+            slice: CheckQueue::default(),
+            afterwards: CheckQueue::default(),
+            running: BTreeMap::new(),
+            begun: 0,
+            slice_read_at: Time::ZERO,
             unreadable_since: BTreeMap::new(),
             paused_until: Time::ZERO,
             credit_bytes: 0,
@@ -85,58 +100,43 @@ impl Checks {
     }
 
     pub fn keep_time(&mut self, now: Time) {
-        if self.begun_at.back().is_none_or(|&(at, _)| now >= at + ROUND_LASTS) {
-            self.begin_round(now);
-        }
-    }
-
-    fn begin_round(&mut self, now: Time) {
-        self.round = self.round.saturating_add(1);
-        if self.begun_at.len() == MOST_ROUNDS {
-            // The first stays, so that trust for longer than the epoch has lasted costs no reading.
-            self.begun_at.remove(1);
-        }
-        self.begun_at.push_back((now, self.round));
-    }
-
-    /// Hashes that are older than this no longer count.
-    pub fn distrust(&mut self, now: Time, older_than: Duration) {
-        self.begin_round(now);
-        let is_old =
-            |&mut (at, round): &mut (Time, Round)| round < self.round && at.saturating_add(older_than) <= now;
-        while self.begun_at.pop_front_if(is_old).is_some() {}
-        self.trusted_from = self.begun_at[0].1;
-    }
-
-    /// Lists the samples of the coming slice whose hashes no longer count.
-    pub fn schedule_slice(&mut self, contents: &Contents) {
-        let is_unverified = |&sample: &RecordId| contents.store.verified_in(sample).is_none();
-        let mut slice = contents.plan.slice();
-        slice.retain(|sample| is_due(*sample, self.trusted_from, contents));
-        contents.store.sort_by_offset(&mut slice);
-        tracing::debug!(samples = slice.len(), "reading the coming slice back");
-        self.before_ready.retain(is_unverified);
-        self.before_ready.extend(slice);
+        let is_reading = self.running.values().any(|check| matches!(check, Running::Slice { .. }));
+        self.trust.keep_time(now, is_reading && now < self.slice_read_at + DISK_HANGS_AFTER);
     }
 
     /// Lists what the new plan needs checked.
-    pub fn schedule(&mut self, now: Time, contents: &Contents) {
+    pub fn schedule(&mut self, now: Time, Contents { store, plan, .. }: &Contents) {
         (self.credit_bytes, self.follows_stream_until) = (0, now + STREAM_IS_IDLE_AFTER);
-        let Contents { store, plan, .. } = contents;
-        let is_unverified =
-            |sample: &RecordId| store.is_written(*sample) && store.verified_in(*sample).is_none();
-        let mut rest = plan.held();
-        rest.retain(is_unverified);
-        store.sort_by_offset(&mut rest);
-        tracing::debug!(unverified = rest.len(), "samples to read back");
-        let side_information = plan.side_information().map(|(_, sample)| sample).filter(is_unverified);
-        (self.before_ready, self.afterwards) = (side_information.collect(), rest.into());
-        self.schedule_slice(contents);
+        self.slice = CheckQueue::of(plan.held_of_slice());
+        (self.side_information, self.afterwards) = if store.has_unverified() {
+            (plan.side_information().map(|(_, sample)| sample).collect(), CheckQueue::of(plan.held()))
+        } else {
+            Default::default()
+        };
+    }
+
+    /// Goes on with that, for a long slice takes several turns. Returns whether there is more to do.
+    pub fn continue_schedule(&mut self, store: &Store) -> bool {
+        if self.slice.has_unfiled() {
+            let counts = |round: &Round| *round >= self.trust.trusted_from();
+            self.slice.file_more(store, |hashed_in| Some(hashed_in.filter(counts).unwrap_or(EXPIRED)));
+        }
+        if self.afterwards.has_unfiled() {
+            self.afterwards.file_more(store, |hashed_in| hashed_in.is_none().then_some(EXPIRED));
+        }
+        self.slice.has_unfiled() || self.afterwards.has_unfiled()
     }
 
     pub fn note_arrival(&mut self, now: Time, bytes: u64) {
         self.credit_bytes += CREDIT_PER_BYTE * bytes;
         self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
+    }
+
+    /// Its samples must have been placed in this round.
+    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) {
+        for (sample, offset) in write.samples().filter(|&(sample, _)| contents.plan.is_in_slice(sample)) {
+            self.slice.file(sample, offset, self.trust.round());
+        }
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
@@ -156,9 +156,17 @@ impl Checks {
 
     /// Whether no check stands in the way of a release.
     pub fn allow_release(&self) -> bool {
-        let is_reading_back =
-            !self.before_ready.is_empty() || self.background == Background::CheckingBeforeReady;
-        !is_reading_back && self.urgent.is_empty() && self.urgent_running.is_empty()
+        let counts = |round| round >= self.trust.trusted_from();
+        let may_go_on = |check: &Running| match *check {
+            Running::SideInformation => false,
+            Running::Slice { oldest_hash, .. } => counts(oldest_hash),
+            Running::Afterwards => true,
+        };
+        self.side_information.is_empty()
+            && self.slice.oldest().is_none_or(counts)
+            && self.running.values().all(may_go_on)
+            && self.urgent.is_empty()
+            && self.urgent_running.is_empty()
     }
 
     /// Whether checks wait for the disk to come back.
@@ -166,49 +174,71 @@ impl Checks {
         now < self.paused_until
     }
 
-    pub fn begin_urgent(&mut self, contents: &Contents) -> Option<CheckTask> {
+    pub fn begin_urgent(&mut self, store: &Store) -> Option<CheckTask> {
         if !self.urgent_running.is_empty() {
             return None;
         }
-        let store = &contents.store;
         self.urgent.retain(|&sample| store.size_of(sample).is_some());
-        let batch =
-            take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), BATCH_BYTES, contents);
+        let (batch, _) =
+            take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), BATCH_BYTES, store)?;
         self.urgent_running.extend(&batch);
-        (!batch.is_empty()).then(|| store.begin_check(&batch, Source::PageCache, self.round))
+        Some(store.begin_check(&batch, Source::PageCache, self.trust.round()))
     }
 
-    pub fn begin_background(&mut self, now: Time, contents: &Contents) -> Option<CheckTask> {
-        if self.background != Background::Idle {
+    /// Absent if nothing is due, or so many checks as may run `at_once` do.
+    pub fn begin_background(
+        &mut self,
+        now: Time,
+        at_once: usize,
+        contents: &Contents,
+    ) -> Option<(Priority, CheckTask)> {
+        if self.running.len() >= at_once {
             return None;
         }
-        let most_bytes = self.allowance_bytes(now, contents)?;
-        for (queue, trusted_from, phase) in [
-            (&mut self.before_ready, self.trusted_from, Background::CheckingBeforeReady),
-            (&mut self.afterwards, Round::MIN, Background::CheckingAfterwards),
-        ] {
-            let due =
-                std::iter::from_fn(|| queue.pop_front()).filter(|&it| is_due(it, trusted_from, contents));
-            let batch = take_batch(due, most_bytes, contents);
-            if !batch.is_empty() {
-                let bytes = batch.iter().filter_map(|&sample| contents.store.size_of(sample)).sum();
-                self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
-                self.background = phase;
-                return Some(contents.store.begin_check(&batch, Source::Device, self.round));
-            }
-        }
-        None
+        let (batch, check) = self.next_batch(now, contents)?;
+        self.begun += 1;
+        self.running.insert(self.begun, check);
+        let task = contents.store.begin_check(&batch, Source::Device, self.trust.round());
+        Some((Priority::Background { number: self.begun }, task))
     }
 
-    /// How much the next check in the background may read. Absent if it should wait for the stream.
-    fn allowance_bytes(&self, now: Time, contents: &Contents) -> Option<u64> {
-        // The stream itself waits for what a restarted worker has yet to verify.
-        let is_verifying =
-            self.before_ready.front().is_none_or(|&next| contents.store.verified_in(next).is_none());
-        if is_verifying || contents.plan.is_complete() || now >= self.follows_stream_until {
-            return Some(BATCH_BYTES);
+    fn next_batch(&mut self, now: Time, contents: &Contents) -> Option<(Vec<RecordId>, Running)> {
+        let store = &contents.store;
+        let unverified = iter::from_fn(|| self.side_information.pop_front())
+            .filter(|&sample| store.is_written(sample) && store.verified_in(sample).is_none());
+        if let Some((batch, _)) = take_batch(unverified, BATCH_BYTES, store) {
+            return Some((batch, Running::SideInformation));
         }
-        (self.credit_bytes >= LEAST_CREDIT_BYTES).then_some(self.credit_bytes.min(BATCH_BYTES))
+        // The lists overlap, so each waits for the checks of those before it.
+        if self.running.values().any(|check| matches!(check, Running::SideInformation)) {
+            return None;
+        }
+        self.next_of_slice(now, contents).or_else(|| {
+            let has_turn = self.running.values().all(|check| matches!(check, Running::Afterwards));
+            let next =
+                || has_turn.then(|| self.afterwards.pop_older_than(EXPIRED.saturating_add(1), store))?;
+            Some((take_batch(iter::from_fn(next), BATCH_BYTES, store)?.0, Running::Afterwards))
+        })
+    }
+
+    fn next_of_slice(&mut self, now: Time, contents: &Contents) -> Option<(Vec<RecordId>, Running)> {
+        let (Contents { store, plan, .. }, trust) = (contents, &self.trust);
+        let renew_before = trust.renew_before(now, plan);
+        let due_before = renew_before.unwrap_or(trust.trusted_from());
+        self.slice.oldest().filter(|&round| round < due_before)?;
+        self.slice.expire_before(renew_before.map_or(due_before, |_| trust.unexpired_from()));
+
+        // The stream itself waits for what a restarted worker has yet to verify.
+        let follows_stream = now < self.follows_stream_until
+            && !plan.is_complete()
+            && !store.has_unverified()
+            && due_before == trust.trusted_from();
+        let most_bytes = if follows_stream { self.credit_bytes.min(BATCH_BYTES) } else { BATCH_BYTES };
+        let oldest_hash = self.slice.oldest().filter(|_| most_bytes >= LEAST_CREDIT_BYTES)?;
+        let (batch, bytes) =
+            take_batch(iter::from_fn(|| self.slice.pop_older_than(due_before, store)), most_bytes, store)?;
+        (self.credit_bytes, self.slice_read_at) = (self.credit_bytes.saturating_sub(bytes), now);
+        Some((batch, Running::Slice { oldest_hash, bytes }))
     }
 
     /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample. Returns
@@ -220,6 +250,11 @@ impl Checks {
         checked: Checked,
         contents: &mut Contents,
     ) -> Option<String> {
+        self.keep_time(now);
+        let check = match priority {
+            Priority::Urgent => None,
+            Priority::Background { number } => self.running.remove(&number),
+        };
         let mut read_error = None;
         for (sample, verdict) in contents.store.finish_check(checked) {
             let since = self.unreadable_since.remove(&sample).unwrap_or(now);
@@ -227,7 +262,10 @@ impl Checks {
                 self.unreadable_since.insert(sample, since);
                 (read_error, self.paused_until) = (Some(error.clone()), now + PAUSE_AFTER_READ_ERROR);
             }
-            match (verdict, priority) {
+            match (verdict, check) {
+                (Verdict::Intact(()), Some(Running::Slice { .. })) => {
+                    self.file_again(sample, contents.store.verified_in(sample), contents)
+                }
                 (Verdict::Intact(()), _) => {}
                 (Verdict::Damaged, _) if self.arrived.contains(&sample) => {
                     tracing::info!(%sample, "a sample that came in parts fails its hash; dropped it");
@@ -237,37 +275,44 @@ impl Checks {
                 (Verdict::Unreadable(_), _) if now >= since + READ_ERRORS_MAY_LAST => {
                     contents.lose_damaged(sample)
                 }
-                (_, Priority::Urgent) => self.check_urgently(sample),
-                (_, Priority::Background) => self.before_ready.push_front(sample),
+                (_, None) => self.check_urgently(sample),
+                (_, Some(Running::Slice { .. })) => self.file_again(sample, None, contents),
+                (_, Some(_)) => self.side_information.push_front(sample),
             }
         }
         self.unreadable_since.retain(|&sample, _| contents.store.size_of(sample).is_some());
-        match priority {
-            Priority::Urgent => self.urgent_running.clear(),
-            Priority::Background => self.background = Background::Idle,
+        match check {
+            None => self.urgent_running.clear(),
+            Some(Running::Slice { bytes, .. }) => {
+                self.slice_read_at = now;
+                self.trust.note_read(bytes, &contents.plan);
+            }
+            Some(_) => {}
         }
         self.arrived.retain(|sample| self.urgent.contains(sample) || self.urgent_running.contains(sample));
         read_error
     }
+
+    fn file_again(&mut self, sample: RecordId, hashed_in: Option<Round>, contents: &Contents) {
+        if let Some(offset) = contents.store.offset_of(sample).filter(|_| contents.plan.is_in_slice(sample)) {
+            self.slice.file(sample, offset, hashed_in.unwrap_or(EXPIRED));
+        }
+    }
 }
 
-/// Whether the sample is on the disk, and has not been hashed in this round or since.
-fn is_due(sample: RecordId, round: Round, contents: &Contents) -> bool {
-    contents.store.is_written(sample) && contents.store.verified_in(sample) < Some(round)
-}
-
+/// The first of the samples, and their size. Absent if there are none.
 fn take_batch(
     mut samples: impl Iterator<Item = RecordId>,
     most_bytes: u64,
-    contents: &Contents,
-) -> Vec<RecordId> {
+    store: &Store,
+) -> Option<(Vec<RecordId>, u64)> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < most_bytes
         && batch.len() < BATCH_SAMPLES
         && let Some(sample) = samples.next()
     {
-        bytes += contents.store.size_of(sample).unwrap_or(0);
+        bytes += store.size_of(sample).unwrap_or(0);
         batch.push(sample);
     }
-    batch
+    (!batch.is_empty()).then_some((batch, bytes))
 }

@@ -89,12 +89,12 @@ pub struct Mark(u64);
 
 impl SampleCache {
     /// Keeps all that the store holds until [`Self::switch_plan`] says what is needed.
-    pub fn new(store: Store, sizes: SizeProfile, memory: Memory) -> Self {
+    pub fn new(store: Store, sizes: SizeProfile, memory: Memory, trust_hashes_for: Duration) -> Self {
         Self {
             contents: Contents::new(store, sizes),
             backlog: Backlog::new(memory),
             syncs: Syncs::default(),
-            checks: Checks::new(),
+            checks: Checks::new(trust_hashes_for),
             reservation: Reservation::new(),
             failure: None,
             starved_until: Time::ZERO,
@@ -253,6 +253,7 @@ impl SampleCache {
     /// Trainers do not expect to read this sample again, so in time its room goes to the next epoch.
     pub fn discard(&mut self, sample: SampleId, discard: Discard) {
         self.contents.plan.discard(sample, discard);
+        self.checks.trust.note_discard();
         self.contents.changes += 1;
     }
 
@@ -269,15 +270,21 @@ impl SampleCache {
         self.plan().segment_limit(pace)
     }
 
-    /// Hashes that are older than this no longer vouch for a sample. That takes effect with the next plan, or with
-    /// [`Self::read_slice_back`].
-    pub fn distrust_hashes(&mut self, now: Time, older_than: Duration) {
-        self.checks.distrust(now, older_than);
+    /// There has been a release, so no hash that was made until now vouches for a sample.
+    pub fn distrust_hashes(&mut self, now: Time) {
+        self.checks.keep_time(now);
+        self.checks.trust.note_release(now);
     }
 
-    /// The worker is not ready until every sample of the coming slice has a hash that still counts.
-    pub fn read_slice_back(&mut self) {
-        self.checks.schedule_slice(&self.contents);
+    /// Trainers have just begun, or ceased, to ask for the coming slice. While they do, old hashes expire.
+    pub fn set_is_asked_for(&mut self, now: Time, is_asked_for: bool) {
+        self.checks.keep_time(now);
+        if is_asked_for { self.checks.trust.note_request(now) } else { self.checks.trust.end_request() }
+    }
+
+    /// Whether the master has been told that the slice which trainers ask for is ready. No hash expires then.
+    pub fn set_has_said_ready(&mut self, has_said_ready: bool) {
+        self.checks.trust.set_has_said_ready(has_said_ready);
     }
 
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.

@@ -28,22 +28,25 @@ impl SampleCache {
         // A decode would lose its side information to a move.
         while mode == Mode::Run
             && !self.reservation.is_shrinking()
-            && let Some(task) = self.backlog.begin_decode(now, &self.contents)
+            && let Some(task) = self.backlog.begin_decode(now, pool.width(), &self.contents)
         {
             pool.submit(Task::Decode(task));
         }
+        let has_more_to_list = self.checks.continue_schedule(&self.contents.store);
         if !self.checks.are_paused(now) {
-            if let Some(task) = self.checks.begin_urgent(&self.contents) {
+            if let Some(task) = self.checks.begin_urgent(&self.contents.store) {
                 pool.submit(Task::Check(Priority::Urgent, task));
             }
-            if let Some(task) = self.checks.begin_background(now, &self.contents) {
-                pool.submit(Task::Check(Priority::Background, task));
+            while let Some((priority, task)) = self.checks.begin_background(now, pool.width(), &self.contents)
+            {
+                pool.submit(Task::Check(priority, task));
             }
         }
         [self.reservation.room_check_at(), self.backlog.decode_at]
             .into_iter()
             .flatten()
             .filter(|&at| at > now)
+            .chain(has_more_to_list.then_some(now))
             .min()
     }
 
@@ -113,6 +116,7 @@ impl SampleCache {
         if !room_check_is_due(self) {
             self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
+                self.checks.note_write(&task, &self.contents);
                 return Some(Task::Write(task));
             }
         }
@@ -152,7 +156,7 @@ impl SampleCache {
             let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes;
             self.checks.note_arrival(now, wanted_bytes);
-            for completed in contents.place(block, self.checks.round) {
+            for completed in contents.place(block, self.checks.trust.round()) {
                 self.checks.check_arrival(completed);
             }
         }

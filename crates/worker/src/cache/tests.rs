@@ -1,4 +1,5 @@
 mod bookkeeping;
+mod read_back;
 
 use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};
 use reshuffle_store::{BlockingStore, File, MemoryDisk};
@@ -9,6 +10,7 @@ use crate::tasks::Done;
 use crate::tasks::{DiskPool, Priority, Task};
 
 const JOB: JobId = JobId([0; 16]);
+const TRUST: Duration = ms(5000);
 const MIB: usize = 1 << 20;
 
 pub fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
@@ -66,7 +68,7 @@ impl Rig {
 
     fn with_sizes(disk: MemoryDisk, sizes: SizeProfile) -> Self {
         let (store, size) = (Store::open(&disk, JOB, "w0", 1).unwrap(), sizes.estimate(0) as usize);
-        let cache = SampleCache::new(store, sizes, Memory { bytes: 1 << 30 });
+        let cache = SampleCache::new(store, sizes, Memory { bytes: 1 << 30 }, TRUST);
         Self { cache, disk, size, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() }
     }
 
@@ -81,7 +83,7 @@ impl Rig {
     /// As after a release.
     fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
         let (budget, outgoing_bytes) = (Budget::Fixed(budget_bytes), (readable.len() * self.size) as u64);
-        self.cache.distrust_hashes(self.now, Duration::ZERO);
+        self.cache.distrust_hashes(self.now);
         self.cache.switch_plan(
             self.now,
             DiskPlanInput {
@@ -239,7 +241,7 @@ fn reading_back_keeps_step_with_the_stream_unless_that_is_idle() {
         rig.deliver(id, 0);
     }
     rig.follow(slice_of(12), u64::MAX, &[]);
-    let released_in = rig.cache.checks.round;
+    let released_in = rig.cache.checks.trust.round();
     let read_back =
         |rig: &Rig| (0..8).filter(|&id| rig.cache.store().verified_in(id) >= Some(released_in)).count();
     rig.settle();
@@ -300,7 +302,7 @@ fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
     rig.settle();
     rig.cache.check_urgently(0);
     for _ in 0..12 {
-        rig.cache.distrust_hashes(rig.now, Duration::ZERO);
+        rig.cache.distrust_hashes(rig.now);
         rig.cache.checks.schedule(rig.now, &rig.cache.contents);
         rig.disk.fail_reads(true);
         rig.run_only(|task| matches!(task, Task::Check(Priority::Urgent, _)));
@@ -602,7 +604,8 @@ fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
     store.put(&sample(0, 2_000_000).0, &sample(0, 2_000_000).1).unwrap();
     store.sync().unwrap();
     let sizes = SizeProfile::of(SAMPLES + 1, |id| if id == 0 { 2_000_000 } else { 100 });
-    let cache = SampleCache::new(Store::open(&disk, JOB, "w0", 1).unwrap(), sizes, Memory { bytes: 1 << 30 });
+    let cache =
+        SampleCache::new(Store::open(&disk, JOB, "w0", 1).unwrap(), sizes, Memory { bytes: 1 << 30 }, TRUST);
     let mut rig = Rig { cache, disk, size: 100, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() };
     rig.follow(layout((2..=SAMPLES).step_by(2).map(|id| (id, 0))), 4_000_000, &[0]);
     rig.wait(5);

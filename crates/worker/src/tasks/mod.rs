@@ -4,10 +4,10 @@
 //!
 //! | task | at once |
 //! |---|---|
-//! | decode | up to [`MOST_DECODES`] |
+//! | decode | up to [`DiskPool::width`] |
 //! | serve another worker | up to [`MOST_SERVES`] |
 //! | open, write, grow or shrink | 1 |
-//! | check | 1 urgent, and 1 in the background |
+//! | check | 1 urgent, and as many as decodes in the background |
 //! | list | 1 for the slice, and 1 for the validation part |
 //! | sync; plan; save the record; write the lease | 1 of each |
 
@@ -23,6 +23,6 @@ pub use self::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },
     serve::{ServeTask, Served},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_DECODES, MOST_SERVES, Priority, Split, Task},
+    task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, Priority, Split, Task},
     watchdog::Watchdog,
 };

@@ -19,7 +19,8 @@ use super::{
 };
 use crate::config::WriteLease;
 
-pub const MOST_DECODES: usize = 3;
+/// See [`DiskPool::width`].
+pub const MOST_WIDTH: usize = 8;
 pub const MOST_SERVES: usize = 4;
 
 /// Runs tasks without blocking the caller, in any order, and has the worker polled when one ends.
@@ -27,6 +28,11 @@ pub trait DiskPool {
     fn submit(&mut self, task: Task);
 
     fn finished(&mut self) -> Option<Done>;
+
+    /// How many decodes are worth running at once on this machine, and how many checks.
+    fn width(&self) -> usize {
+        MOST_WIDTH
+    }
 }
 
 pub enum Task {
@@ -70,7 +76,9 @@ pub enum CacheDone {
 pub enum Priority {
     /// Somebody waits for it.
     Urgent,
-    Background,
+    Background {
+        number: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,7 +89,7 @@ pub enum Split {
 }
 
 impl Task {
-    pub const MOST_AT_ONCE: usize = MOST_DECODES + MOST_SERVES + 9;
+    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 8;
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {

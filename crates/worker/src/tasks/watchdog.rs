@@ -99,6 +99,10 @@ impl DiskPool for Watchdog {
         self.pool.submit(task);
     }
 
+    fn width(&self) -> usize {
+        self.pool.width()
+    }
+
     fn finished(&mut self) -> Option<Done> {
         let done = self.pool.finished()?;
         self.cache_tasks += u64::from(matches!(&done, Done::Cache(it) if !matches!(it, CacheDone::Grow(_))));

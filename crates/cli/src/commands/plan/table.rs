@@ -175,7 +175,7 @@ pub fn write_idle(out: &mut impl Write, job: &Job, training: Training, times: &[
         let slice = show_bytes(job.slice_bytes() as u64);
         writeln!(
             out,
-            "Each wait also lasts until a disk has read back its {slice}. Give --disk-rate to count that."
+            "While they train, a disk must also read back its {slice}. Give --disk-rate to count that."
         )?;
     }
     Ok(())
