@@ -9,7 +9,10 @@ use std::{
 };
 
 use rayon::prelude::*;
-use reshuffle_plan::{SampleId, SizeProfile};
+use reshuffle_plan::{
+    SampleId, SizeProfile,
+    grid::{GridError, GridSpec},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{CorpusError, key::evenly_spaced};
@@ -25,6 +28,7 @@ pub struct Synthetic {
     pub seed: u64,
 }
 
+const MOST_SAMPLES_ADDED_UP: u64 = 1 << 25;
 const PIECE_BYTES: u64 = 64 << 10;
 
 impl Synthetic {
@@ -32,8 +36,8 @@ impl Synthetic {
     pub fn check(&self) -> Result<(), String> {
         if self.samples == 0 {
             Err("a synthetic corpus needs at least one sample".into())
-        } else if self.samples > u32::MAX.into() {
-            Err(format!("a synthetic corpus has at most {} samples", u32::MAX))
+        } else if self.samples > GridSpec::MAX_SAMPLES {
+            Err(GridError::TooManySamples(self.samples).to_string())
         } else if !(0.0..=4.0).contains(&self.sigma) {
             Err("sigma must be from 0 to 4".into())
         } else if self.mean_bytes.saturating_mul(self.samples) >= 1 << 59 {
@@ -53,9 +57,11 @@ impl Synthetic {
         (self.mean_bytes as f64 * libm::exp(self.sigma * (deviations - self.sigma / 2.0))).round() as u64
     }
 
-    /// What the manifest's [`sizes`](crate::Manifest::sizes) would be.
+    /// What the manifest's [`sizes`](crate::Manifest::sizes) would be, or very nearly for a huge corpus.
     pub fn sizes(&self) -> SizeProfile {
-        SizeProfile::of(self.samples, |sample| self.size(sample))
+        let profile =
+            if self.samples <= MOST_SAMPLES_ADDED_UP { SizeProfile::of } else { SizeProfile::of_rising };
+        profile(self.samples, |sample| self.size(sample))
     }
 
     /// Like the manifest's [`some_keys`](crate::Manifest::some_keys).

@@ -17,7 +17,7 @@ pub(crate) type NarrowId = u32;
 
 /// What the grid shuffles: a place in a lot. It stands for a sample, or is a hole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place(pub u64);
+pub struct Place(pub u32);
 
 const TAG_BITS: u32 = 29;
 const TAG_MASK: u64 = (1 << TAG_BITS) - 1;

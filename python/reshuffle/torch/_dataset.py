@@ -12,12 +12,13 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import EpochRepeated, Error, Progress, Slice, Worker
+from reshuffle import DividedTwice, EpochRepeated, Error, Progress, Slice, Worker
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
-from reshuffle.torch._base import WorkerDataset, has_process_group, waits_for_members
+from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
+from reshuffle.torch._group import from_all_ranks, has_process_group
 from reshuffle.torch._loader import is_accelerates_own_count
 from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
@@ -150,7 +151,11 @@ class Dataset(WorkerDataset[T]):
         self._learn_ranks(None)
         ranks = self._ranks
         saved = self._state_to_resume(epoch)
-        suspicion = self._checks.check_finished_epoch()
+        try:
+            suspicion = self._checks.check_finished_epoch()
+        except DividedTwice:
+            self._start_at(*self._current())  # ranks compare their reads by generation, so every call counts
+            raise
         late = self._latecomer(epoch, saved) if members is None else None
         if members is None and self._elastic:
             members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
@@ -377,11 +382,7 @@ class Dataset(WorkerDataset[T]):
 
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
-        if not (self._ranks.by_worker and has_process_group()):
-            return None
-        everyone = [own] * dist.get_world_size(self._group)
-        dist.all_gather_object(everyone, own, self._group)
-        return everyone
+        return from_all_ranks(own, self._group) if self._ranks.by_worker and has_process_group() else None
 
     def _check_accelerates_count(self, count: int) -> None:
         """Accelerate's loader sets its count of whole passes as the epoch. Raises unless that is meant."""
