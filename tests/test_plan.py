@@ -102,7 +102,8 @@ def test_trainers_wait_for_a_read_back_that_outlasts_their_epoch():
         {row["wait_s"] for row in ask(f"{job} {flags}")["idle"] if row["discard"]}
         for flags in ["--disk-rate 100KB/s", "--disk-rate 50MB/s"]
     ]
-    assert min(waits[0]) >= 1000 - 600 and max(waits[1]) < 0.2
+    assert min(waits[0]) >= 1000 - 600
+    assert max(waits[1]) < 0.2
     assert "read back its 100 MB" in run(job).stdout
 
 
