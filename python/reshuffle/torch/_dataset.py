@@ -423,9 +423,8 @@ class Dataset(WorkerDataset[T]):
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
         ranks, length = self._ranks, len(self._positions(part)) - start
         counts = ranks.total(len(part.members)), ranks.local_ranks
-        group = self._group, bool(ranks.by_worker)
-        local = self._socket, part.lease, ranks.local_rank
-        self._checks.start(Turn(self._generation, part.epoch, length, counts, *group, *local))
+        others = self._group, bool(ranks.by_worker), self._socket, part.lease, ranks.local_rank
+        self._checks.start(Turn(self._generation, part.epoch, length, counts, *others))
         if self._discards:
             self._discards.add(part, self._positions(part).never_read_from(start))
 
