@@ -28,6 +28,9 @@ A release, a change of members, an eviction, a takeover and a launch are all the
 A leader asks for the next promises as it commits, so a release takes one round trip and a save on each side.
 Each member's confirmation is latched. Before that, 50 workers that each paused for 2 s in 12 stopped all releases. Three epochs now took 6.4, 6.2 and 7.1 s.
 
+A standby's takeover under etcd cost 2.03, 2.35 and 2.20 s, against 2.17, 1.86 and 2.21 s in 0.2.0: `benchmarks/faults.py standby` with 8 workers, alternately, on a busy machine.
+Bytes were 1.001 times the usual in all six. Afterwards the period was up to 1.06 times the usual, against 1.01, which is not traced.
+
 ## The model
 
 `crates/agreement/tests/model` drives that crate through every order of messages and faults, for a few workers and ballots. It found no fork in 54 cases and 4 million states.

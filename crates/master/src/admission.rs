@@ -17,8 +17,9 @@ impl Master {
                     return self.director.answer_and_close(now, link, answer, out);
                 }
                 match *role {
-                    // It would refuse every order.
+                    // It would refuse every order. But it lives, and will call again.
                     RoleInfo::Worker(_) if !self.council.hear_claimed_term(Some(&name), term_seen) => {
+                        self.director.forgive_silence(now, &name);
                         out.close(link)
                     }
                     RoleInfo::Worker(mut info) => {

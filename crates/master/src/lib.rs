@@ -175,8 +175,9 @@ impl Master {
         }
         for movement in self.director.take_movements() {
             match movement {
-                Movement::WorkerCame { link, name, incarnation, info } => {
-                    self.council.add_worker(now, link, name, incarnation, *info)
+                Movement::WorkerCame { link, name, incarnation, heard_at, info } => {
+                    self.council.add_worker(now, link, name, incarnation, *info);
+                    self.council.note_heard(heard_at, link);
                 }
                 Movement::WorkerLeft(link) => self.council.closed(link),
                 Movement::NodeCame { term_seen } => self.council.hear_term(term_seen),

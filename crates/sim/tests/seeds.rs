@@ -293,6 +293,11 @@ fn a_master_may_ignore_a_forged_release_of_an_earlier_generation() {
 }
 
 #[test]
+fn a_worker_that_is_hung_up_on_for_its_term_is_not_evicted() {
+    faults_of_passing(7_100_101_398..7_100_101_399);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20)
         .chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10)

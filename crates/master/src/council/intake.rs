@@ -254,11 +254,19 @@ impl Council {
         (remote.fetching_since, remote.was_fetched) = (None, true);
         let (claimed, worker) = (remote.summary.record.clone(), remote.name().cloned());
         let record = patch.apply(None).filter(is_plausible);
-        let Some((record, label)) =
-            record.zip(claimed).filter(|(record, label)| RecordLabel::of(record) == *label)
+        // Another master's ledger may have taken a later record since it reported.
+        let is_as_claimed = |label: &RecordLabel| {
+            claimed.as_ref().is_some_and(|claimed| {
+                label == claimed
+                    || worker.is_none() && label.run == claimed.run && label.rank() > claimed.rank()
+            })
+        };
+        let Some((label, record)) =
+            record.map(|it| (RecordLabel::of(&it), it)).filter(|(label, _)| is_as_claimed(label))
         else {
             return self.dismiss(link, None, out);
         };
+        remote.summary.record = Some(label.clone());
         let is_sealed = self.config.sealer.accepts(&record);
         if !(self.is_ahead(&label) || is_sealed && self.goes_by_hearsay()) {
             return;

@@ -66,6 +66,9 @@ pub enum Movement {
         link: LinkId,
         name: String,
         incarnation: Incarnation,
+
+        /// Some seconds ago, if it has had to wait for its name.
+        heard_at: Time,
         info: Box<WorkerInfo>,
     },
     WorkerLeft(LinkId),

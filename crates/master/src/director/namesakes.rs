@@ -111,7 +111,7 @@ impl Director {
             self.challenge(&name, rival, out);
         }
         self.callers.insert(link, Caller::Worker(name.clone()));
-        self.movements.push(Movement::WorkerCame { link, name, incarnation, info: Box::new(info) });
+        self.movements.push(Movement::WorkerCame { link, name, incarnation, heard_at, info: Box::new(info) });
     }
 
     /// Refuses the second of two processes with one name.
