@@ -16,6 +16,7 @@ mod encode;
 mod fair_queue;
 mod fetches;
 mod fingerprints;
+mod kept_frames;
 mod multicast;
 mod planner;
 mod pool;
@@ -128,7 +129,7 @@ impl Sender {
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             fingerprints: FingerprintServer::new(),
-            repairs: RepairCache::default(),
+            repairs: RepairCache::new(config.memory),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
             fetched_bytes: 0,
@@ -250,6 +251,7 @@ impl Sender {
             match task {
                 Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
+                Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
             }
         }
@@ -381,6 +383,7 @@ impl Machine for Sender {
         if let Some(spec) = &self.spec {
             self.transport.poll(now, spec, out);
         }
+        self.repairs.age(now);
         self.handle_transport_events(out);
         self.collect_tasks(now, out);
         self.send(now, out);

@@ -2,6 +2,7 @@
 
 use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_samples::Corpus;
+use reshuffle_wire::repair::ParityTask;
 
 use super::{batch::Batch, encode::Encoder, planner::PlanTask, transport::FetchId};
 
@@ -9,6 +10,7 @@ pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
     Fingerprint(Box<FingerprintTask>),
+    Parity(Box<ParityTask>),
 }
 
 impl Task {
@@ -18,6 +20,7 @@ impl Task {
             Self::Plan(task) => task.run(),
             Self::Encode(batch) => encoder.advance(batch),
             Self::Fingerprint(task) => task.run(encoder.corpus()),
+            Self::Parity(task) => task.run(),
         }
     }
 }

@@ -7,44 +7,61 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_node::Outbox;
+use reshuffle_node::{Memory, Outbox, Time};
 use reshuffle_wire::{
     control::LinkSettings,
     relay::Receivers,
-    repair::{RepairMode, RepairRecipients, RepairRequest},
+    repair::{ParityTask, RepairMode, RepairRecipients, RepairRequest, SentBlock},
 };
 use rustc_hash::FxHashMap;
 
 use super::{
     batch::{Batch, BatchKind, EncodedBlock, Item},
+    kept_frames::KeptFrames,
     pool::{Task, TaskPool},
     transport::{Asker, Burst, Transport},
 };
 
-/// About half of this has yet to cross the link.
-const MAX_FRAME_BYTES: usize = 96 << 20;
 const MAX_BLOCKS: usize = 1 << 15;
 const MAX_WAITING_REQUESTS: usize = 1024;
+/// The parity of a shorter block is made sooner than a thread would wake.
+const PARITY_TASK_FROM_BYTES: usize = 64 << 10;
 
 /// Blocks go by their numbers.
-#[derive(Default)]
 pub struct RepairCache {
     mode: RepairMode,
     /// Nothing is kept until the link is known to lose frames, since keeping blocks makes every new one land in
     /// cold memory.
     link_loses: bool,
-    blocks: FxHashMap<u32, EncodedBlock>,
+    /// Each with when it was made.
+    blocks: FxHashMap<u32, (EncodedBlock, Time)>,
     oldest_first: VecDeque<u32>,
-    /// The blocks that still have their frames, oldest first, with the bytes of those.
-    with_frames: VecDeque<(u32, usize)>,
-    frame_bytes: usize,
-    /// Requests for blocks that must be encoded again first.
+    frames: KeptFrames,
+    /// As of the last poll.
+    now: Time,
+    /// Requests for blocks that must be encoded again first, or whose parity is being made.
     waiting: Vec<(Asker, RepairRequest)>,
     to_reencode: VecDeque<Batch>,
     reencoding: usize,
+    parity_tasks: Vec<ParityTask>,
 }
 
 impl RepairCache {
+    pub fn new(memory: Memory) -> Self {
+        Self {
+            mode: RepairMode::default(),
+            link_loses: false,
+            blocks: FxHashMap::default(),
+            oldest_first: VecDeque::new(),
+            frames: KeptFrames::new(memory),
+            now: Time::ZERO,
+            waiting: Vec::new(),
+            to_reencode: VecDeque::new(),
+            reencoding: 0,
+            parity_tasks: Vec::new(),
+        }
+    }
+
     pub fn configure(&mut self, link: &LinkSettings) {
         self.link_loses |=
             link.multicast.is_some() || link.loss.rate > 0.0 || !link.loss.by_worker.is_empty();
@@ -56,7 +73,7 @@ impl RepairCache {
             return;
         }
         let (number, bytes) = (encoded.block.id.number, encoded.block.message().len());
-        self.blocks.insert(number, encoded);
+        self.blocks.insert(number, (encoded, self.now));
         self.oldest_first.push_back(number);
         if self.oldest_first.len() > MAX_BLOCKS
             && let Some(oldest) = self.oldest_first.pop_front()
@@ -68,13 +85,14 @@ impl RepairCache {
 
     /// Counts a block's frames against the limit, and drops the oldest blocks' frames to keep it.
     fn count_frames(&mut self, number: u32, bytes: usize) {
-        self.with_frames.push_back((number, bytes));
-        self.frame_bytes += bytes;
-        while self.frame_bytes > MAX_FRAME_BYTES
-            && let Some((oldest, bytes)) = self.with_frames.pop_front()
-        {
-            self.frame_bytes -= bytes;
-            if let Some(encoded) = self.blocks.get_mut(&oldest) {
+        self.frames.add(self.now, number, bytes);
+        self.age(self.now);
+    }
+
+    pub fn age(&mut self, now: Time) {
+        self.now = now;
+        while let Some(number) = self.frames.pop_excess(now) {
+            if let Some((encoded, _)) = self.blocks.get_mut(&number) {
                 encoded.block.drop_frames();
             }
         }
@@ -90,12 +108,21 @@ impl RepairCache {
         out: &mut Outbox,
     ) {
         self.link_loses = true;
-        let Some(EncodedBlock { block, item, .. }) = self.blocks.get_mut(&request.block.number) else {
+        let Some((EncodedBlock { block, item, .. }, _)) = self.blocks.get_mut(&request.block.number) else {
             tracing::debug!(block = request.block.number, "cannot repair a block that is no longer kept");
             return transport.end_repair(asker, request.block, out);
         };
         if block.lacks_frames_for(&request, self.mode) && self.waiting.len() < MAX_WAITING_REQUESTS {
             return self.wait_for_frames(asker, request);
+        }
+        if block.message().len() >= PARITY_TASK_FROM_BYTES
+            && self.waiting.len() < MAX_WAITING_REQUESTS
+            && let Some(task) = block.parity_task(&request, self.mode)
+        {
+            if !self.is_awaited(request.block.number) {
+                self.parity_tasks.push(task);
+            }
+            return self.waiting.push((asker, request));
         }
         if let Some((recipients, frames)) = block.repair(&request, self.mode) {
             let to = match recipients {
@@ -107,11 +134,16 @@ impl RepairCache {
         transport.end_repair(asker, request.block, out);
     }
 
+    fn is_awaited(&self, number: u32) -> bool {
+        self.waiting.iter().any(|(_, request)| request.block.number == number)
+    }
+
     fn wait_for_frames(&mut self, asker: Asker, request: RepairRequest) {
         let number = request.block.number;
-        if self.waiting.iter().all(|(_, other)| other.block.number != number) {
+        if !self.is_awaited(number) {
             tracing::debug!(block = number, "will encode a block again for a repair");
-            let EncodedBlock { item, stripe, mtu, .. } = &self.blocks[&number];
+            let (EncodedBlock { item, stripe, mtu, payload_bytes, .. }, made_at) = &self.blocks[&number];
+            self.frames.count_miss(self.now - *made_at, *payload_bytes as usize);
             let kind = BatchKind::Reencode { number, stripe: *stripe };
             let mut batch = Batch::new(kind, [Item { span: None, ..item.clone() }].into());
             batch.mtu = *mtu;
@@ -127,12 +159,16 @@ impl RepairCache {
     /// Answers with no frames all requests that wait for the corpus.
     pub fn end_waiting(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
         self.to_reencode.clear();
-        for (asker, request) in self.waiting.drain(..) {
+        let lacks_frames = |(_, request): &mut (Asker, RepairRequest)| {
+            self.blocks.get(&request.block.number).is_none_or(|(it, _)| it.block.message().is_empty())
+        };
+        for (asker, request) in self.waiting.extract_if(.., lacks_frames) {
             transport.end_repair(asker, request.block, out);
         }
     }
 
     pub fn submit(&mut self, pool: &mut dyn TaskPool) {
+        self.parity_tasks.drain(..).for_each(|task| pool.submit(Task::Parity(Box::new(task))));
         while self.reencoding < pool.width()
             && let Some(batch) = self.to_reencode.pop_front()
         {
@@ -152,16 +188,33 @@ impl RepairCache {
     ) {
         assert!(self.reencoding > 0, "a block came back that had not been submitted");
         self.reencoding -= 1;
+        self.answer_waiting(number, batch.encoded.pop().map(|it| it.block), transport, out);
+    }
+
+    pub fn made_parity(&mut self, task: ParityTask, transport: &mut dyn Transport, out: &mut Outbox) {
+        let block = task.into_block();
+        self.answer_waiting(block.id.number, Some(block), transport, out);
+    }
+
+    fn answer_waiting(
+        &mut self,
+        number: u32,
+        fresh: Option<SentBlock>,
+        transport: &mut dyn Transport,
+        out: &mut Outbox,
+    ) {
         let waiting: Vec<_> = self.waiting.extract_if(.., |(_, it)| it.block.number == number).collect();
-        let (Some(kept), Some(fresh)) = (self.blocks.get_mut(&number), batch.encoded.pop()) else {
+        let (Some((kept, _)), Some(fresh)) = (self.blocks.get_mut(&number), fresh) else {
             for (asker, request) in waiting {
                 transport.end_repair(asker, request.block, out);
             }
             return;
         };
-        kept.block.restore_frames(fresh.block);
-        let bytes = kept.block.message().len();
-        self.count_frames(number, bytes);
+        let (had_frames, bytes) = (!kept.block.message().is_empty(), fresh.message().len());
+        kept.block.restore_frames(fresh);
+        if !had_frames {
+            self.count_frames(number, bytes);
+        }
         for (asker, request) in waiting {
             self.answer(asker, request, transport, out);
         }

@@ -1,4 +1,4 @@
-//! A sender's threads: one that plans, several that encode, and a few that look up fingerprints.
+//! A sender's threads: one that plans, several that encode, and some for fingerprints and for parity.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -12,9 +12,10 @@ use reshuffle_sender::{Batch, Encoder, PlanTask, Task, TaskPool};
 
 /// At 100 ms a request, this keeps 5 Gbit/s coming from an object store.
 const LEAD_BYTES: u64 = 64 << 20;
-const MOST_FINGERPRINT_THREADS: usize = 8;
+const MOST_OTHER_THREADS: usize = 8;
 
-/// Planning has a thread of its own, so that fetches and repairs never wait behind a long plan.
+/// Planning has a thread of its own, so that fetches and repairs never wait behind a long plan. Parity has its own, so
+/// that it never waits for the corpus.
 ///
 /// The channels need no bound: the sender never has more than one plan, and its width or its lead, under way.
 pub struct SenderThreads {
@@ -24,6 +25,7 @@ pub struct SenderThreads {
     to_plan: Sender<Box<PlanTask>>,
     to_encode: Sender<Box<Batch>>,
     to_fingerprint: Sender<Task>,
+    to_repair: Sender<Task>,
     finished: Receiver<Task>,
 }
 
@@ -42,16 +44,30 @@ impl SenderThreads {
                 encode(&mut encoder, batch, &again)
             });
         }
-        let (to_fingerprint, lookups) = unbounded();
-        for _ in 0..encoders.min(MOST_FINGERPRINT_THREADS) {
-            let mut encoder = encoder.clone();
-            spawn("fingerprint", lookups.clone(), done.clone(), waker.clone(), move |mut task: Task| {
-                task.run(&mut encoder);
-                Some(task)
-            });
-        }
+        let start = |name, threads| {
+            let (to_run, tasks) = unbounded();
+            for _ in 0..threads {
+                let mut encoder = encoder.clone();
+                spawn(name, tasks.clone(), done.clone(), waker.clone(), move |mut task: Task| {
+                    task.run(&mut encoder);
+                    Some(task)
+                });
+            }
+            to_run
+        };
+        let [to_fingerprint, to_repair] =
+            ["fingerprint", "parity"].map(|name| start(name, encoders.min(MOST_OTHER_THREADS)));
         let lead_bytes = if encoder.reads_ahead() { LEAD_BYTES } else { 0 };
-        Self { encoder: encoder.clone(), encoders, lead_bytes, to_plan, to_encode, to_fingerprint, finished }
+        Self {
+            encoder: encoder.clone(),
+            encoders,
+            lead_bytes,
+            to_plan,
+            to_encode,
+            to_fingerprint,
+            to_repair,
+            finished,
+        }
     }
 }
 
@@ -104,6 +120,7 @@ impl TaskPool for SenderThreads {
         match task {
             Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),
             Task::Encode(batch) => self.to_encode.send(batch).expect("the encoders outlive the pool"),
+            Task::Parity(_) => self.to_repair.send(task).expect("the threads outlive the pool"),
             Task::Fingerprint(_) => self.to_fingerprint.send(task).expect("the threads outlive the pool"),
         }
     }

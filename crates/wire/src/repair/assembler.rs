@@ -12,7 +12,10 @@ use std::{
     time::Duration,
 };
 
-use super::{NO_PARITY, RepairRequest, parity::Basis};
+use super::{
+    NO_PARITY, RepairRequest,
+    parity::{self, Parity},
+};
 use crate::{
     frame::{BlockId, Frame, Sharding},
     pool::Pool,
@@ -43,7 +46,7 @@ struct Partial {
     bytes: Vec<u8>,
     /// Which original shards have come.
     present: Vec<bool>,
-    parity: BTreeMap<u16, Vec<u8>>,
+    parity: Parity,
     shards_needed: u16,
     /// One past the last parity shard that has come.
     parity_from: u16,
@@ -216,16 +219,7 @@ impl Partial {
     fn into_block(mut self) -> Vec<u8> {
         assert_eq!(self.shards_needed, 0, "a block needs as many shards as it has originals");
         if !self.parity.is_empty() {
-            let shards = (0..).zip(self.bytes.chunks_mut(self.sharding.shard_bytes));
-            let (heard, lost): (Vec<_>, Vec<_>) =
-                shards.partition(|(shard, _)| self.present[usize::from(*shard)]);
-            let heard = heard.into_iter().map(|(shard, content)| (shard, &*content));
-            let parity =
-                self.parity.iter().map(|(index, content)| (self.sharding.originals + index, &content[..]));
-            let basis = Basis::new(&heard.chain(parity).collect::<Vec<_>>());
-            for (shard, into) in lost {
-                basis.derive(shard, into);
-            }
+            parity::decode(self.sharding, &mut self.bytes, &self.present, &self.parity);
         }
         self.bytes.truncate(self.sharding.block_bytes);
         self.bytes

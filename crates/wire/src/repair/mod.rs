@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     assembler::Assembler,
-    sent::{RepairRecipients, SentBlock},
+    sent::{ParityTask, RepairRecipients, SentBlock},
 };
 use crate::frame::BlockId;
 

@@ -1,10 +1,13 @@
 //! The sender's side: frames a block, and answers requests to repair it.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use bytes::Bytes;
 
-use super::{RepairMode, RepairRequest, parity::Basis};
+use super::{
+    RepairMode, RepairRequest,
+    parity::{self, LONGEST_RUN, Parity},
+};
 use crate::{
     frame::{BlockId, Frame, Sharding},
     pool::Pool,
@@ -29,6 +32,7 @@ enum RepairKind {
 }
 
 /// A block that was sent, kept so that it can be repaired.
+#[derive(Clone)]
 pub struct SentBlock {
     pub id: BlockId,
     sharding: Sharding,
@@ -38,6 +42,25 @@ pub struct SentBlock {
     parity_sent: u16,
     /// How many have asked for its first parity.
     requests: u16,
+    /// What a [`ParityTask`] has made, until it is sent.
+    unsent_parity: Parity,
+}
+
+/// Makes parity for a block, on any thread.
+pub struct ParityTask {
+    block: SentBlock,
+    shards: Range<u16>,
+}
+
+impl ParityTask {
+    pub fn run(&mut self) {
+        self.block.make_parity(self.shards.clone());
+    }
+
+    /// For [`SentBlock::restore_frames`].
+    pub fn into_block(self) -> SentBlock {
+        self.block
+    }
 }
 
 impl SentBlock {
@@ -59,7 +82,7 @@ impl SentBlock {
 
     /// From the message that carries all its original frames.
     pub fn framed(id: BlockId, sharding: Sharding, message: Bytes) -> Self {
-        Self { id, sharding, message, parity_sent: 0, requests: 0 }
+        Self { id, sharding, message, parity_sent: 0, requests: 0, unsent_parity: Parity::new() }
     }
 
     pub fn message(&self) -> &Bytes {
@@ -73,19 +96,29 @@ impl SentBlock {
 
     /// Lets go of the frames, but remembers which parity has been sent.
     pub fn drop_frames(&mut self) {
-        self.message = Bytes::new();
+        (self.message, self.unsent_parity) = Default::default();
     }
 
-    /// Takes the frames of the same block, made anew.
+    /// Takes the frames of the same block, made anew, and any parity that was made of them.
     pub fn restore_frames(&mut self, remade: Self) {
         if (remade.id, remade.sharding) == (self.id, self.sharding) {
-            self.message = remade.message;
+            (self.message, self.unsent_parity) = (remade.message, remade.unsent_parity);
         }
     }
 
     /// Whether the request calls for frames, and they must be restored first.
     pub fn lacks_frames_for(&self, request: &RepairRequest, mode: RepairMode) -> bool {
         self.message.is_empty() && self.repair_kind(request, mode).is_some()
+    }
+
+    /// The task to run first if [`Self::repair`] is not to make the request's parity itself. It makes some more than was
+    /// asked for, which costs little and serves the receivers that have lost more.
+    pub fn parity_task(&self, request: &RepairRequest, mode: RepairMode) -> Option<ParityTask> {
+        let RepairKind::ParityUpTo(end) = self.repair_kind(request, mode)? else { return None };
+        let is_made = (self.parity_sent..end).all(|number| self.unsent_parity.contains_key(&number));
+        let ample = (end + end / 2).next_power_of_two().min(end.next_multiple_of(LONGEST_RUN));
+        let shards = self.parity_sent..ample.min(self.sharding.parities());
+        (!is_made && !self.message.is_empty()).then(|| ParityTask { block: self.clone(), shards })
     }
 
     /// A message of frames, or nothing if what was asked for is already on its way.
@@ -97,13 +130,12 @@ impl SentBlock {
                 Some((RepairRecipients::Asker, self.frame(shards)))
             }
             RepairKind::ParityUpTo(end) => {
-                let originals = self.sharding.originals;
-                let shards = originals + std::mem::replace(&mut self.parity_sent, end)..originals + end;
-                let parity = self.parity(shards.clone());
-                Some((
-                    RepairRecipients::AllReceivers,
-                    self.frame(shards.zip(parity.chunks(self.sharding.shard_bytes))),
-                ))
+                let numbers = mem::replace(&mut self.parity_sent, end)..end;
+                self.make_parity(numbers.clone());
+                let frames = self
+                    .frame(numbers.map(|it| (self.sharding.originals + it, &self.unsent_parity[&it][..])));
+                self.unsent_parity.retain(|&number, _| number >= end);
+                Some((RepairRecipients::AllReceivers, frames))
             }
         }
     }
@@ -136,15 +168,10 @@ impl SentBlock {
         &frames[start..][..self.sharding.bytes_of(shard)]
     }
 
-    /// Works out these parity shards, and returns them end to end.
-    fn parity(&self, shards: Range<u16>) -> Vec<u8> {
-        let originals: Vec<_> =
-            (0..self.sharding.originals).map(|shard| (shard, self.original(shard))).collect();
-        let (basis, mut parity) = (Basis::new(&originals), vec![0; shards.len() * self.sharding.shard_bytes]);
-        for (shard, into) in shards.zip(parity.chunks_mut(self.sharding.shard_bytes)) {
-            basis.derive(shard, into);
-        }
-        parity
+    fn make_parity(&mut self, numbers: Range<u16>) {
+        let wanted = Vec::from_iter(numbers.filter(|number| !self.unsent_parity.contains_key(number)));
+        let made = parity::encode(self.sharding, |shard| self.original(shard), &wanted);
+        self.unsent_parity.extend(made);
     }
 
     /// A message with a frame for each of these shards.
