@@ -155,7 +155,7 @@ impl<'a> Frame<'a> {
                 sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT,
             );
         }
-        let checksum = checksum_of(frame);
+        let checksum = checksum_of(frame, sharding);
         frame[CHECKSUM].copy_from_slice(&checksum);
     }
 
@@ -196,11 +196,15 @@ impl<'a> Frame<'a> {
 
     /// Whether the checksum holds.
     pub fn is_intact(&self) -> bool {
-        self.bytes[CHECKSUM] == checksum_of(self.bytes)
+        self.bytes[CHECKSUM] == checksum_of(self.bytes, self.sharding)
     }
 }
 
-fn checksum_of(frame: &[u8]) -> [u8; 4] {
+fn checksum_of(frame: &[u8], sharding: Sharding) -> [u8; 4] {
+    // A datagram's seal guards it better.
+    if sharding.is_for_datagrams() {
+        return [0; 4];
+    }
     (XxHash3_64::oneshot(&frame[CHECKSUM.end..]) as u32).to_le_bytes()
 }
 

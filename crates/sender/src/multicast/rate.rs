@@ -61,10 +61,7 @@ pub struct RateController {
     /// That interval's, unless a cut has come since.
     previous: Frames,
     interval: Interval,
-    /// Each worker's recent blocks that it has not asked about: the newer ones, and the older. A cut forgets them
-    /// all, since their loss says nothing of the new rate.
-    announced: [FxHashMap<(LinkId, u32), Announced>; 2],
-    /// Since the last cut.
+    /// A cut forgets them all, since the loss of earlier blocks says nothing of the new rate.
     positions: FxHashMap<LinkId, Position>,
     age_announced_at: Time,
     history: BTreeMap<LinkId, Frames>,
@@ -72,6 +69,8 @@ pub struct RateController {
 }
 
 struct Announced {
+    block: u32,
+    was_asked_about: bool,
     rate: Option<u64>,
     /// Its worker's [`Position::announced_frames`], with its own.
     end: u64,
@@ -79,6 +78,8 @@ struct Announced {
 
 #[derive(Default)]
 struct Position {
+    /// Its recent blocks, in order: the newer ones, and the older.
+    announced: [Vec<Announced>; 2],
     announced_frames: u64,
     /// The end of the last block that the worker has asked about. It has evidently dealt with all before that.
     settled_frames: u64,
@@ -110,7 +111,7 @@ impl Trial {
 #[derive(Default)]
 struct Interval {
     began_at: Time,
-    workers: BTreeMap<LinkId, Frames>,
+    workers: FxHashMap<LinkId, Frames>,
     announced_frames: u64,
     /// The rate at which the last block went that was asked about. It may have risen since.
     lossy_rate: Option<u64>,
@@ -178,17 +179,26 @@ impl RateController {
         let rate = self.bits_per_second();
         let position = self.positions.entry(worker).or_default();
         position.announced_frames += u64::from(frames);
-        self.announced[0].insert((worker, block), Announced { rate, end: position.announced_frames });
+        position.announced[0].push(Announced {
+            block,
+            was_asked_about: false,
+            rate,
+            end: position.announced_frames,
+        });
         self.interval.workers.entry(worker).or_default().announced += f64::from(frames);
         self.interval.announced_frames += u64::from(frames);
     }
 
     /// Only a worker's first request for a block counts. It does so when it comes, however long the queues were.
     pub fn count_lost(&mut self, worker: LinkId, block: u32, frames: usize) {
-        let announced = self.announced.iter_mut().find_map(|blocks| blocks.remove(&(worker, block)));
-        let Some((Announced { rate, end }, position)) = announced.zip(self.positions.get_mut(&worker)) else {
+        let Some(position) = self.positions.get_mut(&worker) else { return };
+        let mut latest_first = position.announced.iter_mut().flat_map(|blocks| blocks.iter_mut().rev());
+        let Some(announced) = latest_first.find(|it| it.block == block).filter(|it| !it.was_asked_about)
+        else {
             return;
         };
+        announced.was_asked_about = true;
+        let (rate, end) = (announced.rate, announced.end);
         let settled_frames = end.saturating_sub(position.settled_frames);
         position.settled_frames += settled_frames;
         self.interval.lossy_rate = rate;
@@ -206,7 +216,10 @@ impl RateController {
     pub fn adjust(&mut self, now: Time) {
         if now >= self.age_announced_at {
             self.age_announced_at = now + AWAIT_REQUESTS_FOR;
-            self.announced = [FxHashMap::default(), mem::take(&mut self.announced[0])];
+            for Position { announced, .. } in self.positions.values_mut() {
+                announced.swap(0, 1);
+                announced[0].clear();
+            }
         }
         if now < self.interval.began_at + INTERVAL || self.interval.announced_frames < LEAST_FRAMES {
             return;
@@ -266,7 +279,7 @@ impl RateController {
             let (cuts, share) = (trial.cuts + 1, trial.share * delivered);
             self.trial = Some(Trial { cuts, share, judged_from: now + SETTLE_FOR, ..trial });
             (self.limit, self.cut_at) = (Some(limit), now);
-            (self.announced, self.positions, self.previous) = Default::default();
+            (self.positions, self.previous) = Default::default();
         } else if !is_lossy {
             let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
             let sent = at_most(self.bits_per_second());
