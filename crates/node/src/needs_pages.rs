@@ -122,7 +122,8 @@ fn part_of(needs: &Needs, start: usize, end: usize) -> Needs {
         Wanted::AllBut(_) => Wanted::AllBut(listed),
         Wanted::Only(_) => Wanted::Only(listed),
     };
-    Needs { wanted, lacks, resends }
+    let skipped_segments = if start == 0 { needs.skipped_segments.clone() } else { Vec::new() };
+Needs { wanted, lacks, resends, skipped_segments }
 }
 
 #[cfg(test)]
@@ -131,7 +132,7 @@ mod tests {
 
     fn needs(wanted: usize, lacks: usize) -> Arc<Needs> {
         let list = |count: usize| (0..count as u64).map(RecordId::from).collect();
-        Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks), resends: list(lacks / 2) })
+        Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks), resends: list(lacks / 2), skipped_segments: vec![7] })
     }
 
     #[test]

@@ -52,6 +52,9 @@ impl JobSpec {
         Self { grid: Some(GridSpec::new(readers, self.seed)), ..self }
     }
 
+    /// In how many parts each epoch is delivered.
+    pub fn rounds(&self) -> u32 { self.grid.as_ref().map_or(1, |grid| grid.rounds) }
+
     /// What trainers read in an average epoch.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };

@@ -4,10 +4,13 @@
 mod bundle;
 mod disk_plan;
 pub mod grid;
+mod grid_layout;
 mod ids;
 mod independent;
 mod job;
 mod label;
+mod layout;
+mod leg;
 mod lookahead;
 mod membership;
 mod memory;
@@ -23,8 +26,10 @@ mod seats;
 mod segments;
 mod sizes;
 mod structured;
+mod threads;
 mod uncoded;
 mod validation;
+mod xor;
 
 pub use bundle::Bundle;
 pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
@@ -32,6 +37,8 @@ use ids::NarrowId;
 pub use ids::{Place, RecordId, SAMPLE_ID_LIMIT, SampleId};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};
 pub use label::{Fingerprint, Label, RecordLabel};
+pub use layout::{Layout, Route, SendingOrder, layout};
+pub use leg::{Itinerary, Leg};
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
@@ -45,20 +52,21 @@ pub use scheme::{
 };
 pub use sizes::SizeProfile;
 pub use validation::validation_part;
+pub use xor::{Cast, MAX_BRAID_SAMPLES, solve};
 
 /// A worker's position in a [`Membership`].
 pub type WorkerIx = u32;
 
 pub type Epoch = u64;
 
-/// The job's scheme under one membership. `spec` must be [valid](JobSpec::is_valid).
+/// The scheme of a job without readers, under one membership. `spec` must be [valid](JobSpec::is_valid).
 pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
     match spec.scheme {
         SchemeKind::Structured => Box::new(structured::Structured::new(spec, members)),
         SchemeKind::Uncoded => Box::new(uncoded::Uncoded::new(spec, members)),
         SchemeKind::Lookahead => Box::new(lookahead::Lookahead::new(spec, members)),
         SchemeKind::Ring => Box::new(ring::RingScheme::new(spec, members)),
-        SchemeKind::Grid => unreachable!("no node takes a job with readers"),
+        SchemeKind::Grid => unreachable!("a job with readers has only a layout"),
     }
 }
 

@@ -25,6 +25,9 @@ pub struct Needs {
     /// Copies that its disk had no room for, and that a step is to bring again. In the order of their segments.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub resends: Vec<RecordId>,
+    /// In a step of the grid, where it says nothing else: the segments in which it has no use for its blocks. Sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_segments: Vec<u16>,
 }
 
 /// Which of the samples that the stream offers it the worker will take. The list is sorted.
@@ -36,13 +39,13 @@ pub enum Wanted {
 
 impl Needs {
     pub const NO_EXCEPTIONS: Self =
-        Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new(), resends: Vec::new() };
+        Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new(), resends: Vec::new(), skipped_segments: Vec::new() };
     pub const NOTHING: Self =
-        Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new(), resends: Vec::new() };
+        Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new(), resends: Vec::new(), skipped_segments: Vec::new() };
 
     pub fn memory_bytes(&self) -> u64 {
         let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &self.wanted;
-        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<RecordId>()) as u64
+        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<RecordId>() + self.skipped_segments.capacity() * size_of::<u16>()) as u64
     }
 
     pub fn wants(&self, record: impl Into<RecordId>) -> bool {
@@ -71,6 +74,12 @@ pub struct Broadcast {
     pub samples: SmallVec<[SampleId; 4]>,
     pub packets: SmallVec<[Mask; 4]>,
     pub receivers: SmallVec<[WorkerIx; 8]>,
+}
+
+impl Broadcast {
+    pub(crate) fn plain(sample: SampleId, receivers: SmallVec<[WorkerIx; 8]>) -> Self {
+        Self { samples: smallvec![sample], packets: smallvec![1], receivers }
+    }
 }
 
 /// Every member's acknowledged needs. A worker that has reported nothing is sent nothing.
@@ -174,22 +183,22 @@ impl StorageMap {
         }
         asked.sort_unstable();
         asked.dedup();
-        let plain = |asked: &[(SampleId, WorkerIx)]| Broadcast {
-            samples: smallvec![asked[0].0],
-            packets: smallvec![1],
-            receivers: asked.iter().map(|&(_, worker)| worker).collect(),
-        };
+        let plain = |asked: &[(SampleId, WorkerIx)]| Broadcast::plain(asked[0].0, asked.iter().map(|&(_, worker)| worker).collect());
         asked.chunk_by(|a, b| a.0 == b.0).map(plain).collect()
     }
 
-    fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {
+    pub(crate) fn workers(&self) -> u32 { self.needs.len() as u32 }
+
+    /// Whether the worker takes its blocks in this segment of a step of the grid.
+    pub(crate) fn listens_to(&self, worker: WorkerIx, segment: u32) -> bool {
+        let Needs { wanted, skipped_segments, .. } = &self.needs[worker as usize];
+        matches!(wanted, Wanted::AllBut(_)) && skipped_segments.binary_search(&(segment as u16)).is_err()
+    }
+
+    pub(crate) fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {
         let receivers: SmallVec<_> =
             offered_to.filter(|&worker| self.needs[worker as usize].wants(sample)).collect();
-        (!receivers.is_empty()).then(|| Broadcast {
-            samples: smallvec![sample],
-            packets: smallvec![1],
-            receivers,
-        })
+        (!receivers.is_empty()).then(|| Broadcast::plain(sample, receivers))
     }
 
     /// The cheapest packets we can find from which every receiver gets what it still wants.

@@ -2,7 +2,7 @@
 //!
 //! A plain stream lays the same layout in any order. This one lets trainers begin while it runs.
 
-use std::{mem, ops::Range, thread};
+use std::{mem, ops::Range};
 
 use smallvec::SmallVec;
 
@@ -10,8 +10,7 @@ use crate::{
     Epoch, JobSpec, Membership, NarrowId, SEGMENTS, SampleId, SchemeKind, WorkerIx, in_training_order,
 };
 
-const SAMPLES_A_THREAD: u32 = 1 << 20;
-const MOST_THREADS: u32 = 8;
+const SAMPLES_A_THREAD: u64 = 1 << 20;
 
 /// The layout of one epoch, sorted by owner and by position in the owner's slice.
 pub struct ReadingOrder {
@@ -50,10 +49,9 @@ impl OwnedSamples {
 impl ReadingOrder {
     /// Takes one pass over the layout. Nothing can be sent until it ends, so a large corpus gets several threads.
     pub fn new(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Self {
-        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         // Each thread has a scheme of its own, and that of `structured` is as large as the corpus.
-        let most = if spec.scheme == SchemeKind::Structured { 1 } else { cores.min(MOST_THREADS) };
-        let threads = spec.sizes.narrow_samples().div_ceil(SAMPLES_A_THREAD).clamp(1, most);
+        let most = if spec.scheme == SchemeKind::Structured { 1 } else { u64::MAX };
+        let threads = threads_for(spec.sizes.samples().div_ceil(SAMPLES_A_THREAD).min(most));
         Self::on_threads(spec, members, epoch, 1 << threads.ilog2())
     }
 
@@ -113,14 +111,6 @@ impl ReadingOrder {
     pub fn segment(position: usize, slice_samples: usize) -> Option<u32> {
         (position < slice_samples).then(|| (position * SEGMENTS as usize / slice_samples) as u32)
     }
-}
-
-/// Like `map`, with a thread for each input.
-fn in_parallel<I: Send, O: Send>(inputs: Vec<I>, work: impl Fn(I) -> O + Sync) -> Vec<O> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("planning does not panic")).collect()
-    })
 }
 
 #[cfg(test)]

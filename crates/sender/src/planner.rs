@@ -11,7 +11,7 @@ use std::{
 };
 
 use reshuffle_plan::{
-    Broadcast, Epoch, JobSpec, Membership, Needs, ReadingOrder, Scheme, StorageMap, WorkerIx,
+    Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx,
 };
 use reshuffle_wire::{control::Goal, relay::AddressBook};
 
@@ -55,12 +55,10 @@ struct Changes {
 
 struct Tables {
     members: Membership,
-    scheme: Box<dyn Scheme>,
+    layout: Box<dyn Layout>,
     addresses: AddressBook,
     spec: JobSpec,
     map: StorageMap,
-    /// Of this epoch, while its stream goes in that order.
-    reading_order: Option<(Epoch, ReadingOrder)>,
 }
 
 pub struct PlanTask {
@@ -160,12 +158,12 @@ impl PlanTask {
 impl Tables {
     /// Tables with an empty map. The last scheme is kept if the members are the same, since its caches save a replay.
     fn new(spec: &JobSpec, members: Membership, last: Option<Self>) -> Self {
-        let (scheme, addresses, reading_order) = match last.filter(|last| last.members == members) {
-            Some(last) => (last.scheme, last.addresses, last.reading_order),
-            None => (reshuffle_plan::scheme(spec, &members), AddressBook::new(&members), None),
+        let (layout, addresses) = match last.filter(|last| last.members == members) {
+            Some(last) => (last.layout, last.addresses),
+            None => (reshuffle_plan::layout(spec, &members), AddressBook::new(&members)),
         };
         let map = StorageMap::new(members.count(), spec.sizes.clone());
-        Self { members, scheme, addresses, spec: spec.clone(), map, reading_order }
+        Self { members, layout, addresses, spec: spec.clone(), map }
     }
 
     fn plan(&mut self, goal: Goal, chunk: ChunkId, segment: u32) -> Vec<Batch> {
@@ -179,15 +177,8 @@ impl Tables {
                 bytes = 0;
             }
         };
-        self.reading_order.take_if(|(epoch, _)| goal.early_start.is_none() || *epoch != goal.epoch);
-        if goal.early_start.is_some() {
-            let (_, order) = self.reading_order.get_or_insert_with(|| {
-                (goal.epoch, ReadingOrder::new(&self.spec, &self.members, goal.epoch))
-            });
-            self.map.broadcasts_in(order, goal.stream, segment, add);
-        } else {
-            self.map.broadcasts(&mut *self.scheme, goal.stream, goal.epoch, segment, add);
-        }
+let order = if goal.early_start.is_some() { SendingOrder::Reading } else { SendingOrder::Any };
+self.layout.broadcasts(&self.map, goal.route(), order, segment, add);
         if !items.is_empty() {
             batches.push(Batch::new(BatchKind::Stream(chunk), items));
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use reshuffle_plan::RecordLabel;
 
-use crate::space::Extents;
+use crate::{part_hash::PartHash, space::Extents};
 
 #[derive(Debug)]
 pub(crate) struct Draft {
@@ -13,11 +13,13 @@ pub(crate) struct Draft {
     pub extents: Extents,
     /// The bytes that are still to come, in order.
     pub gaps: Vec<Range<u64>>,
+    /// Of an XOR, whose label has no hash yet.
+    pub hash: PartHash,
 }
 
 impl Draft {
     pub fn new(label: RecordLabel, extents: Extents) -> Self {
-        Self { gaps: std::iter::once(0..label.size).collect(), label, extents }
+        Self { gaps: std::iter::once(0..label.size).collect(), label, extents, hash: PartHash::default() }
     }
 
     pub fn fill(&mut self, part: Range<u64>) {

@@ -31,6 +31,7 @@ mod header;
 mod holdings;
 mod index;
 mod index_file;
+mod part_hash;
 mod read_back;
 mod record;
 mod recover;
@@ -48,6 +49,7 @@ pub use disk::{Disk, File, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapsho
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
+pub use part_hash::PartHash;
 pub use record::Name;
 pub use recover::ReadErrors;
 pub use repack::Repack;

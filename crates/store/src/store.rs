@@ -15,6 +15,7 @@ use crate::{
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
+    part_hash::PartHash,
     record::{IndexRecord, Name, job_tag},
     runs::Runs,
     space::{Extents, Space},
@@ -184,6 +185,11 @@ impl Store {
         Ok(())
     }
 
+    /// For the draft of an XOR, before each [`Self::put_part`]. It is held under the hash that these add up to.
+    pub fn add_part_hash(&mut self, record: RecordId, hash: PartHash) {
+        if let Some(draft) = self.drafts.get_mut(&record) { draft.hash.add(hash); }
+    }
+
     /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last
     /// the sample is held, but it is unverified until it has been checked.
     pub fn put_part(&mut self, label: &RecordLabel, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
@@ -195,8 +201,9 @@ impl Store {
         let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
         self.add_chunk(extents.clone(), offset, bytes);
         if is_whole {
-            self.drafts.remove(&label.record);
-            self.hold(label.clone(), extents, Cohort::OF_ONE, None)?;
+            let made_hash = self.drafts.remove(&label.record).and_then(|draft| draft.hash.whole(label.size));
+            let label = RecordLabel { hash: made_hash.unwrap_or(label.hash), ..label.clone() };
+            self.hold(label, extents, Cohort::OF_ONE, None)?;
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 //!
 //! Most groups fit in one block. Huge samples are cut into stripes at the same offsets, and each stripe
 //! decodes by itself, so nobody ever holds more than a block in memory. A block names no epoch and no
-//! sender's intent: whoever wants one of its samples may take it, whenever it arrives.
+//! sender's intent: whoever wants one of its samples may take it, whenever it arrives. A braid's block also names
+//! samples that are in none of its packets, for receivers that make them with stored XORs.
 //!
 //! ```text
 //! form + samples - 1, u8 | for each sample: id, size, hash, key | if listed: count, packets, stripe | payload
@@ -28,6 +29,8 @@ use crate::{
 /// Room for the payload and for the longest keys.
 pub const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + (256 << 10);
 const MAX_SAMPLE_BYTES: u64 = 1 << 42;
+/// Stripes are whole chunks of the hash, so that each stripe of a new XOR can be hashed by itself.
+const STRIPE_UNIT_BYTES: u64 = blake3::CHUNK_LEN as u64;
 const MAX_PACKETS: usize = 2 * MAX_GROUP_SAMPLES;
 
 /// One whole sample. Its size is left out, being that of the payload.
@@ -165,7 +168,8 @@ impl Header {
 
     /// How many blocks the group takes.
     pub fn stripes(&self) -> u32 {
-        self.longest(Mask::MAX).div_ceil(MAX_PAYLOAD_BYTES / self.packets.len() as u64).max(1) as u32
+        let most_bytes = MAX_PAYLOAD_BYTES / self.packets.len() as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
+self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
     }
 
     /// The bytes of a sample that this stripe covers; empty past the sample's end.
@@ -173,12 +177,18 @@ impl Header {
         self.span_of(self.labels[sample].size)
     }
 
+    /// As [`Self::span`], for the XOR of some samples.
+    pub fn span_of_xor(&self, samples: Mask) -> Range<u64> { self.span_of(self.longest(samples)) }
+
+    /// Whether each label has its own hash.
+    pub fn has_hashes(&self) -> bool { self.joint_hashes.is_empty() }
+
     pub fn payload_bytes(&self) -> usize {
         self.packet_ranges().last().map_or(0, |last| last.end)
     }
 
     fn span_of(&self, size: u64) -> Range<u64> {
-        let stripe_bytes = self.longest(Mask::MAX).div_ceil(self.stripes().into());
+        let stripe_bytes = self.longest(Mask::MAX).div_ceil(self.stripes().into()).next_multiple_of(STRIPE_UNIT_BYTES);
         let start = u64::from(self.stripe) * stripe_bytes;
         start.min(size)..(start + stripe_bytes).min(size)
     }
@@ -188,12 +198,13 @@ impl Header {
         (span.end - span.start) as usize
     }
 
-    fn longest(&self, among: Mask) -> u64 {
+    /// The size of the XOR of some samples.
+    pub fn longest(&self, among: Mask) -> u64 {
         bits(among).map_while(|sample| self.labels.get(sample)).map(|label| label.size).max().unwrap_or(0)
     }
 
     /// Where each packet lies in the payload. A packet is as long as its longest sample.
-    fn packet_ranges(&self) -> SmallVec<[Range<usize>; 4]> {
+    pub fn packet_ranges(&self) -> SmallVec<[Range<usize>; 4]> {
         let mut end = 0;
         let lengths = self.packets.iter().map(|&packet| self.span_bytes(self.longest(packet)));
         let next = |length| {
@@ -266,7 +277,7 @@ pub fn encode<'a, E>(
         }
         payload[padding].fill(0);
     }
-    for sample in (0..header.labels.len()).filter(|sample| placed >> sample & 1 == 0) {
+    for sample in (0..header.labels.len()).filter(|&it| placed >> it & 1 == 0 && parts(it).count() > 0) {
         let bytes = grown(scratch, length(sample));
         read(sample, header.span(sample).start, bytes)?;
         for (_, range) in parts(sample) {
@@ -392,7 +403,7 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
 }
 
 /// XORs `source` into `target`. It stops at the end of the shorter, which is the same as padding with zeros.
-pub(crate) fn xor(target: &mut [u8], source: &[u8]) {
+pub fn xor(target: &mut [u8], source: &[u8]) {
     target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }
 

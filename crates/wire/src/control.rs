@@ -10,7 +10,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_agreement::newtype;
 pub use reshuffle_agreement::{BallotNumber, Generation, LaunchId, MasterId, RunId, Seal, Term};
-use reshuffle_plan::{
+use reshuffle_plan::{Leg, Route, 
     Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
 };
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub struct Goal {
     pub id: GoalId,
     pub epoch: Epoch,
     pub stream: Stream,
+    #[serde(default, skip_serializing_if = "Leg::is_first")]
+    pub leg: Leg,
     /// How long trainers have lately taken, against the link.
     #[serde(default, skip_serializing_if = "Pace::is_default")]
     pub pace: Pace,
@@ -64,10 +66,12 @@ pub enum EarlyStart {
 }
 
 impl Goal {
-    /// Whether its stream exists. No step leads to epoch 0, and no honest master names one.
+    /// Whether its stream exists. No step leads to the start of epoch 0, and no honest master names one.
     pub fn is_reachable(&self) -> bool {
-        self.epoch > 0 || self.stream != Stream::Step
+        self.epoch > 0 || !self.leg.is_first() || self.stream != Stream::Step
     }
+
+pub fn route(&self) -> Route { Route { stream: self.stream, epoch: self.epoch, leg: self.leg } }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

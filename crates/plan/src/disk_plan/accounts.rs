@@ -15,6 +15,9 @@ use crate::{Arrival, Holding, RecordId, SampleId, SizeProfile, Stream};
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
     pub(super) stream: Stream,
+    /// See [`Share::has_fixed_packets`].
+    pub(super) has_fixed_packets: bool,
+    pub(super) has_xors: bool,
     pub(super) entries: RecordMap<Entry>,
     pub(super) cohorts: Cohorts,
     /// In stream order, each with the number of its wants that are still to come.
@@ -108,7 +111,7 @@ impl DiskPlan {
         let pinned_bytes = entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum();
         let mut plan = Self {
             sizes: sizes.clone(),
-            stream: share.stream,
+stream: share.stream, has_fixed_packets: share.has_fixed_packets, has_xors: entries.iter().any(|(record, _)| record.is_xor()),
             cohorts: Cohorts::of(
                 entries.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
             ),

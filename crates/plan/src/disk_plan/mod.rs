@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next ones add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
+//! | `braids` | what to report and to decode where packets never change |
 //! | `room` | what to give up when room is short |
 //! | `keepsakes` | which heavy samples to keep beyond the layout |
 //! | `resends` | what to have sent again, on a disk far below the layout |
@@ -18,6 +19,7 @@
 //! | `cohorts` | which samples should lie side by side |
 
 mod accounts;
+mod braids;
 mod budget;
 mod cohorts;
 mod discards;

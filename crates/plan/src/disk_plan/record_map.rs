@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    ops::{Index, IndexMut},
+    ops::{Index, IndexMut, Range},
 };
 
 use crate::RecordId;
@@ -59,11 +59,20 @@ impl<T> RecordMap<T> {
         self.iter().map(|(_, value)| value)
     }
 
+    /// Of those that it was made with, all that have the same greatest sample as this one.
+    pub fn kin_of(&self, record: RecordId) -> impl Iterator<Item = (RecordId, &T)> {
+        let bucket = self.sorted[self.bucket(record).unwrap_or(0..0)].iter().map(|(id, value)| (*id, value));
+        bucket.filter(move |(id, _)| id.greatest_sample() == record.greatest_sample())
+    }
+
     fn position(&self, record: RecordId) -> Option<usize> {
-        let &[start, end] =
-            self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
-        let bucket = &self.sorted[start as usize..end as usize];
-        Some(start as usize + bucket.binary_search_by_key(&record, |&(record, _)| record).ok()?)
+        let bucket = self.bucket(record)?;
+        Some(bucket.start + self.sorted[bucket].binary_search_by_key(&record, |&(record, _)| record).ok()?)
+    }
+
+    fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
+        let &[start, end] = self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
+        Some(start as usize..end as usize)
     }
 }
 

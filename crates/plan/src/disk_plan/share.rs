@@ -15,6 +15,8 @@ pub struct Share {
     pub arrivals: Vec<Arrival>,
     /// Whether heavy samples stay beyond the holdings, as far as there is room.
     pub has_keepsakes: bool,
+    /// Whether senders send the same packets whatever the worker lacks. Its arrivals then follow from what it holds.
+    pub has_fixed_packets: bool,
     pub last_uses: Vec<LastUse>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     pub owed: Vec<SampleId>,
@@ -29,7 +31,7 @@ impl Share {
         epoch: 0,
         holdings: Vec::new(),
         arrivals: Vec::new(),
-        has_keepsakes: false,
+        has_keepsakes: false, has_fixed_packets: false,
         last_uses: Vec::new(),
         owed: Vec::new(),
         validation: Vec::new(),
@@ -58,6 +60,13 @@ impl Share {
         Self { holdings: merge_holdings(self.holdings), ..self }
     }
 
+    /// The same, and all other samples too.
+    pub(crate) fn with_whole_corpus(self, samples: u64) -> Self {
+        let mut all = Vec::from_iter((0..samples).map(|sample| Holding::of(sample, None)));
+        self.holdings.iter().for_each(|&holding| all[holding.record.greatest_sample() as usize] = holding);
+        Self { holdings: all, ..self }
+    }
+
     pub fn slice(&self) -> impl Iterator<Item = SampleId> {
         self.holdings
             .iter()
@@ -77,14 +86,10 @@ impl Share {
             return Self { stream, holdings: holdings.collect(), ..Self::NONE };
         }
         let arrivals = if stream == Stream::Step { scheme.arrivals(epoch, worker) } else { Vec::new() };
-        let mut holdings = scheme.holdings(epoch, worker);
-        if stream == Stream::Everything {
-            let mut all: Vec<_> = (0..samples).map(|sample| Holding::of(sample, None)).collect();
-            holdings.into_iter().for_each(|holding| all[holding.record.greatest_sample() as usize] = holding);
-            holdings = all;
-        }
+        let holdings = scheme.holdings(epoch, worker);
         let (has_keepsakes, last_uses) =
             (stream == Stream::Step && scheme.has_keepsakes(), scheme.last_uses(stream, epoch, worker));
-        Self { stream, epoch, holdings, arrivals, has_keepsakes, last_uses, ..Self::NONE }
+let share = Self { stream, epoch, holdings, arrivals, has_keepsakes, last_uses, ..Self::NONE };
+if stream == Stream::Everything { share.with_whole_corpus(samples) } else { share }
     }
 }

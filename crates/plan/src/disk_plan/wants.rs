@@ -15,16 +15,17 @@ impl DiskPlan {
     pub(super) fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
         arrivals.sort_by_cached_key(|arrival| arrival.segment);
         let may_have_stripes = self.may_have_stripes();
-        for (index, arrival) in arrivals.iter().enumerate() {
+        for (index, arrival) in arrivals.iter_mut().enumerate() {
             // What stripes bring on the off chance would push out other samples in no fixed order.
             let costs_nothing = !arrival.uses.is_empty()
                 && arrival.uses.iter().all(|&used| self.holds(used))
                 && !(may_have_stripes && self.is_striped(arrival));
-            for &record in &arrival.wants {
-                let Some(entry) = self.entries.get_mut(record) else { continue };
+            // Two seats of one worker may want the same record. The first makes it.
+            arrival.wants.retain(|&mut record| {
+                let Some(entry) = self.entries.get_mut(record).filter(|it| it.arrival.is_none()) else { return false };
                 (entry.offered, entry.arrival) = (true, Some(index as u32));
                 entry.awaited = costs_nothing && !entry.held;
-            }
+true });
         }
         let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
         let mut ration = self.ration_bytes();
@@ -80,6 +81,7 @@ impl DiskPlan {
         if self.stream == Stream::Exchange {
             return Needs::NOTHING;
         }
+if self.has_fixed_packets && self.stream == Stream::Step { return self.needs_by_segment(is_usable); }
         let offered = self.entries.values().filter(|entry| entry.offered).count() as u32;
         let wanted = if self.awaited * 2 <= offered {
             Wanted::Only(self.sorted(|entry| entry.awaited))

@@ -6,11 +6,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
-use reshuffle_plan::{Label, Mask};
 use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
-use crate::tasks::{ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, MOST_DECODES};
+use crate::tasks::{ArrivedBlock, DecodeTask, Decoded, DecodedBlock, MOST_DECODES};
 
 const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
@@ -100,19 +99,7 @@ impl Backlog {
             && let Some(block) = self.waiting.pop_front()
         {
             bytes += block.memory_bytes();
-            let labels = &block.header.labels;
-            let wants = labels
-                .iter()
-                .rev()
-                .fold(0, |mask, it| mask << 1 | Mask::from(contents.wants(it.sample.into())));
-            let read = |it: &Label| {
-                contents
-                    .store
-                    .begin_read(it.sample.into(), it.size)
-                    .filter(|_| !contents.plan.is_forgone(it.sample))
-            };
-            let side_information = labels.iter().map(read).collect();
-            blocks.push(BlockToDecode { block, wants, side_information });
+blocks.push(contents.to_decode(block));
         }
         self.waiting_bytes -= bytes;
         self.decode_at.take_if(|_| self.waiting.is_empty());

@@ -1,10 +1,11 @@
 //! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
 //! of what is held goes through here, so the two always agree.
 
-use reshuffle_plan::{Budget, DiskPlan, RecordId, RecordLabel, Share, SizeProfile};
+use reshuffle_plan::{Label, MAX_BRAID_SAMPLES, Mask, Budget, DiskPlan, RecordId, RecordLabel, Share, SizeProfile};
 use reshuffle_store::{Round, Store};
+use smallvec::SmallVec;
 
-use crate::tasks::{DecodedBlock, Piece};
+use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, GroupToDecode, DecodedBlock, Piece};
 
 pub struct Contents {
     pub store: Store,
@@ -74,6 +75,34 @@ impl Contents {
         self.plan.wants(record) || self.is_draft(record)
     }
 
+    /// What is wanted of a block, and how to read the side information for that.
+    pub fn to_decode(&self, block: ArrivedBlock) -> BlockToDecode {
+        let labels = &block.header.labels;
+        let is_braid = (2..=MAX_BRAID_SAMPLES).contains(&labels.len()) && block.header.has_hashes();
+        if is_braid && self.plan.has_fixed_packets() {
+            return BlockToDecode::Braid(self.braid_to_decode(block));
+        }
+        let wants = labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(self.wants(it.sample.into())));
+        let read = |it: &Label| self.store.begin_read(it.sample.into(), it.size).filter(|_| !self.plan.is_forgone(it.sample));
+        let side_information = labels.iter().map(read).collect();
+        BlockToDecode::Group(GroupToDecode { block, wants, side_information })
+    }
+
+    /// It reads only records that the plan keeps for these wants. Any other might be overwritten meanwhile.
+    fn braid_to_decode(&self, block: ArrivedBlock) -> BraidToDecode {
+        let (mut wants, mut side_information) = (SmallVec::new(), SmallVec::new());
+        for (want, uses) in block.header.labels.iter().flat_map(|it| self.plan.awaited_with(it.sample)) {
+            wants.push(want);
+            for &used in uses {
+                if side_information.iter().all(|&(listed, _): &(RecordId, _)| listed != used) {
+                    let read = self.store.size_of(used).and_then(|size| self.store.begin_read(used, size));
+                    side_information.extend(read.map(|read| (used, read)));
+                }
+            }
+        }
+        BraidToDecode { block, wants, side_information }
+    }
+
     /// How much more the disk would hold after [`Self::place`].
     pub fn room_wanted_for(&self, block: &DecodedBlock) -> u64 {
         let labels = block.pieces.iter().map(Piece::label);
@@ -125,14 +154,15 @@ impl Contents {
                 self.take_room_for(verified.label())
                     && self.store.put(verified, self.plan.join_cohort(record), round).is_ok()
             }
-            Piece::Stripe { label, offset, bytes } => {
+            Piece::Stripe { label, offset, bytes, hash } => {
                 if !self.is_draft(label.record) {
                     if !self.take_room_for(&label) || self.store.begin_draft(&label).is_err() {
                         return false;
                     }
                     self.plan.join_cohort(label.record);
                 }
-                self.store.put_part(&label, offset, bytes).is_ok()
+self.store.add_part_hash(label.record, hash);
+self.store.put_part(&label, offset, bytes).is_ok()
             }
             Piece::Undecodable(_) | Piece::WrongHash(_) => false,
         }

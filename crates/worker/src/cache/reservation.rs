@@ -259,7 +259,7 @@ impl Reservation {
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
     fn lengths(&self, contents: &Contents) -> (u64, u64) {
-        let most = contents.plan.budget_bytes().min(contents.sizes.all_bytes());
+        let most = contents.plan.budget_bytes().min(contents.plan.most_useful_bytes());
         let needed = self.needed_bytes(contents).min(most);
         (needed, self.side_information_limit(contents).clamp(needed, most))
     }
@@ -287,7 +287,8 @@ impl Reservation {
             file_bytes.min(self.side_information_limit(contents)).saturating_sub(self.headroom_bytes);
         let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
-        let capacity = if capacity < contents.sizes.all_bytes() { capacity } else { u64::MAX };
+        let may_fill_up = capacity < contents.sizes.all_bytes() || contents.plan.has_xors();
+let capacity = if may_fill_up { capacity } else { u64::MAX };
         let limit = contents.plan.limit();
         contents.plan.set_capacity(capacity);
         contents.changes += u64::from(contents.plan.limit() != limit);

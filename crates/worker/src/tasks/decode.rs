@@ -4,12 +4,14 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header},
     pool::Pool,
 };
 use smallvec::SmallVec;
+
+use super::braid::BraidToDecode;
 
 /// Decodes a batch of blocks.
 pub struct DecodeTask {
@@ -33,6 +35,8 @@ pub enum BlockBytes {
 }
 
 impl BlockBytes {
+ pub(super) fn give_back(self, buffers: &Pool) { if let Self::Own(bytes) = self { drop(buffers.share(bytes)); } }
+
     pub fn as_slice(&self) -> &[u8] {
         match self {
             Self::Own(bytes) => bytes,
@@ -41,7 +45,10 @@ impl BlockBytes {
     }
 }
 
-pub struct BlockToDecode {
+pub enum BlockToDecode { Group(GroupToDecode), Braid(BraidToDecode) }
+
+/// A block that yields only samples, and needs only samples.
+pub struct GroupToDecode {
     pub block: ArrivedBlock,
     /// Which of the header's samples to decode.
     pub wants: Mask,
@@ -78,6 +85,8 @@ pub enum Piece {
         label: RecordLabel,
         offset: u64,
         bytes: Bytes,
+ /// Only an XOR's stripes are hashed as they come.
+ hash: PartHash,
     },
     /// The side information for it is not there.
     Undecodable(RecordLabel),
@@ -86,10 +95,10 @@ pub enum Piece {
 
 impl Piece {
     /// From what a block has yielded of one of its samples.
-    fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
+    pub(super) fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
         let label = header.labels[index].clone();
         if header.stripes() > 1 {
-            return Self::Stripe { label: label.into(), offset: header.span(index).start, bytes };
+            return Self::Stripe { label: label.into(), offset: header.span(index).start, bytes, hash: PartHash::default() };
         }
         Verified::check(label, bytes)
             .map_or_else(|| Self::WrongHash(header.labels[index].clone().into()), Self::Whole)
@@ -126,6 +135,12 @@ impl DecodeTask {
 }
 
 impl BlockToDecode {
+    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+        match self { Self::Group(group) => group.decode(disk, scratch, buffers), Self::Braid(braid) => braid.decode(disk, scratch, buffers) }
+    }
+}
+
+impl GroupToDecode {
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
         let memory_bytes = self.block.memory_bytes();
         let Self { block: ArrivedBlock { header, bytes, payload_start }, wants, side_information } = self;

@@ -11,6 +11,7 @@
 //! | list | 1 for the slice, and 1 for the validation part |
 //! | sync; plan; save the record; write the lease | 1 of each |
 
+mod braid;
 mod decode;
 mod plan;
 mod serve;
@@ -18,7 +19,8 @@ mod task;
 mod watchdog;
 
 pub use self::{
-    decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    braid::BraidToDecode,
+    decode::{GroupToDecode, ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },

@@ -1,0 +1,41 @@
+//! A stream whose packets are the same whatever workers hold, as the grid's are.
+//!
+//! Senders make up for nothing. The worker has planned its arrivals from the records on its disk, and fetches the rest.
+//! So all that it reports is the segments that it has no use for, which is little however long its slice is.
+
+use super::accounts::DiskPlan;
+use crate::{Needs, RecordId};
+
+impl DiskPlan {
+    pub fn has_fixed_packets(&self) -> bool {
+        self.has_fixed_packets
+    }
+
+    /// The most that the disk could ever hold. With XORs that is more than the corpus.
+    pub fn most_useful_bytes(&self) -> u64 {
+        self.sizes.all_bytes() << u32::from(self.has_xors)
+    }
+
+    pub fn has_xors(&self) -> bool {
+        self.has_xors
+    }
+
+    /// The records that are awaited from a step and have this greatest sample, each with what it is made from.
+    pub fn awaited_with(&self, sample: impl Into<RecordId>) -> impl Iterator<Item = (RecordId, &[RecordId])> {
+        let awaited = self.entries.kin_of(sample.into()).filter(|(_, entry)| entry.awaited);
+        awaited.filter_map(|(record, entry)| Some((record, &self.arrivals[entry.arrival? as usize].0.uses[..])))
+    }
+
+    /// A segment is wanted only if something in it will be made from records that pass the test.
+    pub(super) fn needs_by_segment(&self, is_usable: impl Fn(RecordId) -> bool) -> Needs {
+        let (mut skipped_segments, mut wants_any) = (Vec::new(), false);
+        for arrivals in self.arrivals.chunk_by(|(one, _), (other, _)| one.segment == other.segment) {
+            if arrivals.iter().any(|(it, to_come)| *to_come > 0 && it.uses.iter().all(|&used| is_usable(used))) {
+                wants_any = true;
+            } else {
+                skipped_segments.push(arrivals[0].0.segment as u16);
+            }
+        }
+        if wants_any { Needs { skipped_segments, ..Needs::NO_EXCEPTIONS } } else { Needs::NOTHING }
+    }
+}

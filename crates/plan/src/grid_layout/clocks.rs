@@ -1,0 +1,111 @@
+//! Where every band stands once a leg has been delivered.
+
+use std::{ops::Range, sync::OnceLock};
+
+use smallvec::SmallVec;
+
+use super::turn::{Fate, fates};
+use crate::{
+    Epoch, Leg, SampleId,
+    grid::{Band, Grid, Reader, Shape, Tick},
+    leg::stretches_by_leg,
+};
+
+pub(super) struct Clocks {
+    /// Absent for a band that has never ticked.
+    bands: Vec<Option<Clock>>,
+    /// For each lot, the passes that the round reads by this leg, in order.
+    passes_due: Vec<SmallVec<[Tick; 2]>>,
+    /// For each lot, the last pass that has begun.
+    last_passes: Vec<Option<Tick>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Clock {
+    pub tick: Tick,
+    /// Whether this leg brings that tick.
+    pub is_ticking: bool,
+    /// The rows that the round reads, of that tick and of earlier ones.
+    due: SmallVec<[(Tick, Range<u32>); 1]>,
+    /// From this row on, that tick's are left for a later round.
+    first_later_row: Option<u32>,
+}
+
+impl Clocks {
+    pub fn new(grid: &Grid, epoch: Epoch, leg: Leg) -> Self {
+        let at = |tick| Clock { tick, is_ticking: false, due: SmallVec::new(), first_later_row: None };
+        let mut bands = Vec::from_iter(grid.ticks_before(epoch).into_iter().map(|tick| tick.map(at)));
+        for (due_from, stretch) in stretches_by_leg(grid, epoch) {
+            let clock = &mut bands[stretch.band as usize];
+            if due_from <= leg {
+                let clock = clock.get_or_insert_with(|| at(stretch.tick));
+                (clock.tick, clock.first_later_row) = (stretch.tick, Some(stretch.rows.end));
+                clock.is_ticking = due_from == leg && stretch.rows.start == 0;
+                clock.due.extend((due_from.round == leg.round).then_some((stretch.tick, stretch.rows)));
+            } else if let Some(clock) = clock.as_mut().filter(|clock| clock.tick == stretch.tick) {
+                clock.first_later_row.get_or_insert(stretch.rows.start);
+            }
+        }
+        let (mut passes_due, mut last_passes) = (Vec::new(), Vec::new());
+        for lot in grid.lots() {
+            let clocks = || lot.bands().filter_map(|band| bands[band.index() as usize].as_ref());
+            let mut passes: SmallVec<_> = clocks().flat_map(|it| &it.due).map(|&(tick, _)| tick).collect();
+            passes.sort_unstable();
+            passes.dedup();
+            passes_due.push(passes);
+            last_passes.push(clocks().map(|clock| clock.tick).max());
+        }
+        Self { bands, passes_due, last_passes }
+    }
+
+    pub fn of(&self, band: Band) -> Option<&Clock> {
+        self.bands[band.index() as usize].as_ref()
+    }
+
+    /// The passes in which the round reads the sample by this leg, each with its reader.
+    pub fn draws(&self, grid: &Grid, sample: SampleId) -> impl Iterator<Item = (Tick, Reader)> {
+        let lot = grid.lot_of(sample);
+        self.passes_due[lot].iter().filter_map(move |&tick| {
+            let (band, row, reader) = grid.lots()[lot].locate(tick, sample);
+            self.of(band)?.is_due(tick, row).then_some((tick, reader))
+        })
+    }
+
+    /// The reader that was last given the sample.
+    pub fn keeper(&self, grid: &Grid, sample: SampleId) -> Option<Reader> {
+        let lot = grid.lot_of(sample);
+        (0..=self.last_passes[lot]?).rev().take(2).find_map(|tick| {
+            let (band, row, reader) = grid.lots()[lot].locate(tick, sample);
+            let clock = self.of(band)?;
+            (tick < clock.tick || (tick == clock.tick && !clock.is_left_for_later(row))).then_some(reader)
+        })
+    }
+}
+
+impl Clock {
+    /// Each row that the round reads, with its tick.
+    pub fn due_rows(&self) -> impl Iterator<Item = (Tick, u32)> {
+        self.due.iter().flat_map(|(tick, rows)| rows.clone().map(|row| (*tick, row)))
+    }
+
+    pub fn is_due(&self, tick: Tick, row: u32) -> bool {
+        self.due.iter().any(|(of, rows)| *of == tick && rows.contains(&row))
+    }
+
+    pub fn is_left_for_later(&self, row: u32) -> bool {
+        self.first_later_row.is_some_and(|first| first <= row)
+    }
+
+    /// Who a fill gives this row to: its readers of so many ticks ahead.
+    pub fn filled(&self, shape: &'static Shape, row: u32) -> impl Iterator<Item = u32> + use<> {
+        let fate = fate_of(shape, self.tick, row);
+        let is_held = fate.outlasts_a_fill || self.is_due(self.tick, row) || self.is_left_for_later(row);
+        is_held.then_some(0).into_iter().chain(fate.filled_ahead.iter().copied())
+    }
+}
+
+pub(super) fn fate_of(shape: &'static Shape, tick: Tick, row: u32) -> &'static Fate {
+    static FATES: OnceLock<Vec<OnceLock<Vec<Fate>>>> = OnceLock::new();
+    let of_shape = &FATES.get_or_init(|| vec![OnceLock::new(); Shape::all().len()])[shape.index()];
+    &of_shape.get_or_init(|| fates(shape))[((tick + u64::from(row)) % u64::from(shape.rows())) as usize]
+}

@@ -1,0 +1,118 @@
+//! The [`Layout`] of a job with readers: what the [grid](crate::grid) means for disks and for the link.
+//!
+//! | module | knows |
+//! |---|---|
+//! | `turn` | what a seat makes and keeps in one tick, from whatever it holds |
+//! | `clocks` | where every band stands after a leg |
+//! | `timetable` | the order of a step's blocks |
+//! | `worker`, `sender` | each side's view of a leg |
+//!
+//! See journal/the-grid-on-real-nodes.md.
+
+mod clocks;
+mod sender;
+mod timetable;
+mod turn;
+mod worker;
+
+use self::{clocks::Clocks, sender::SegmentPlanner, timetable::Timetable, worker::ShareBuilder};
+use crate::{
+    Broadcast, Budget, DiskLimit, Epoch, JobSpec, Layout, Leg, Membership, RecordId, Route, SampleId,
+    SendingOrder, Share, StorageMap, Stream, WorkerIx,
+    grid::{Dealing, Grid, Weight},
+    scheme::merge_holdings,
+    threads::{in_parallel, threads_for},
+};
+
+/// Planning so many of a worker's samples takes about a quarter of a second.
+const SAMPLES_A_THREAD: u64 = 1 << 17;
+
+pub(crate) struct GridLayout {
+    spec: JobSpec,
+    grid: Grid,
+    dealing: Dealing,
+    /// The last that was asked about.
+    plan: Option<LegPlan>,
+}
+
+struct LegPlan {
+    of: (Epoch, Leg),
+    clocks: Clocks,
+    timetable: Timetable,
+}
+
+impl LegPlan {
+    fn cached<'a>(cache: &'a mut Option<Self>, grid: &Grid, epoch: Epoch, leg: Leg) -> &'a Self {
+        cache.take_if(|plan| plan.of != (epoch, leg));
+        cache.get_or_insert_with(|| {
+            let clocks = Clocks::new(grid, epoch, leg);
+            Self { of: (epoch, leg), timetable: Timetable::new(grid, &clocks), clocks }
+        })
+    }
+}
+
+impl GridLayout {
+    pub fn new(spec: &JobSpec, members: &Membership) -> Self {
+        Self { spec: spec.clone(), grid: Grid::new(spec), dealing: Dealing::new(spec, members), plan: None }
+    }
+
+    fn reads_one_pass(&self) -> bool {
+        self.spec.rounds() == 1 && self.grid.lots().iter().all(|lot| lot.content().weight == Weight::ONE)
+    }
+}
+
+impl Layout for GridLayout {
+    fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
+        self.grid.order(epoch).slice(self.dealing.readers(worker), 0).map(|drawn| drawn.sample).collect()
+    }
+
+    fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
+        let clocks = Clocks::new(&self.grid, epoch, leg);
+        samples.iter().map(|&sample| Some(self.dealing.worker(clocks.keeper(&self.grid, sample)?))).collect()
+    }
+
+    fn share(&mut self, Route { stream, epoch, leg }: Route, worker: WorkerIx, held: &[RecordId]) -> Share {
+        let (grid, readers) = (&self.grid, self.dealing.readers(worker));
+        let plan = LegPlan::cached(&mut self.plan, grid, epoch, leg);
+        let samples = self.spec.sizes.samples() / u64::from(grid.readers()) * readers.len() as u64;
+        let threads = threads_for(samples.div_ceil(SAMPLES_A_THREAD));
+        let parts = in_parallel(Vec::from_iter(0..threads), |first| {
+            let mut builder = ShareBuilder::new(grid, plan, stream, readers, held);
+            grid.bands().skip(first).step_by(threads).for_each(|band| builder.add(band));
+            builder.finish()
+        });
+        let mut share = Share { stream, epoch, has_fixed_packets: true, ..Share::NONE };
+        for part in parts {
+            share.holdings.extend(part.holdings);
+            share.arrivals.extend(part.arrivals);
+            share.last_uses.extend(part.last_uses);
+        }
+        share.holdings = merge_holdings(share.holdings);
+        if stream == Stream::Everything { share.with_whole_corpus(self.spec.sizes.samples()) } else { share }
+    }
+
+    fn budget(&self, limit: DiskLimit, worker: WorkerIx) -> Budget {
+        Budget::of_readers(limit, &self.spec, self.dealing.readers(worker).len() as u32)
+    }
+
+    fn broadcasts(
+        &mut self,
+        map: &StorageMap,
+        Route { stream, epoch, leg }: Route,
+        order: SendingOrder,
+        segment: u32,
+        emit: &mut dyn FnMut(Broadcast),
+    ) {
+        let (reads_one_pass, grid, dealing) = (self.reads_one_pass(), &self.grid, &self.dealing);
+        let (plan, sizes) = (LegPlan::cached(&mut self.plan, grid, epoch, leg), &self.spec.sizes);
+        let planner = SegmentPlanner { grid, dealing, sizes, plan, map, segment, reads_one_pass };
+        match stream {
+            Stream::Rest | Stream::Exchange => {}
+            Stream::Step => planner.step(emit),
+            _ if order == SendingOrder::Reading && self.spec.rounds() == 1 => {
+                planner.in_reading_order(stream, &grid.order(epoch), emit)
+            }
+            Stream::Fill | Stream::Everything | Stream::Owners => planner.plain(stream, emit),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A sender's view of a leg, one segment at a time. Its packets depend on no worker's disk.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::{LegPlan, clocks::Clock, timetable::Blocks};
+use crate::{
+    Broadcast, Bundle, Mask, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx, bits,
+    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Time, at},
+    reading_order::ReadingOrder,
+    scheme::distinct,
+    segments::HEADER_BYTES,
+};
+
+pub(super) struct SegmentPlanner<'a> {
+    pub grid: &'a Grid,
+    pub dealing: &'a Dealing,
+    pub sizes: &'a SizeProfile,
+    pub plan: &'a LegPlan,
+    pub map: &'a StorageMap,
+    pub segment: u32,
+    /// Whether each epoch is one pass, in one leg.
+    pub reads_one_pass: bool,
+}
+
+impl SegmentPlanner<'_> {
+    pub fn step(&self, emit: &mut dyn FnMut(Broadcast)) {
+        let mut bundle = Bundle::new(self.sizes);
+        for (run, blocks) in self.plan.timetable.within(self.segment) {
+            let band = self.grid.band(run.band);
+            let clock = self.plan.clocks.of(band).expect("it ticks");
+            let broadcasts = blocks.filter_map(|block| match run.blocks {
+                Blocks::Braids(now) => self.braid(band, clock, now, block as u32),
+                Blocks::Fill => self.first_tick(band, clock, block),
+            });
+            for broadcast in broadcasts.filter(|it| !it.receivers.is_empty()) {
+                let due = if broadcast.samples.len() == 1 { bundle.add(broadcast) } else { Some(broadcast) };
+                due.into_iter().for_each(&mut *emit);
+            }
+        }
+        bundle.rest().for_each(emit);
+    }
+
+    /// The block names all the braid's samples, since a seat may make any of them from its packets and stored XORs.
+    fn braid(&self, band: Band, clock: &Clock, now: Time, braid: u32) -> Option<Broadcast> {
+        let (shape, braids) = (band.shape(), band.braids(clock.tick as i64 - i64::from(now)));
+        let (mut samples, mut bit_of) = (SmallVec::new(), SmallVec::<[Mask; 8]>::new());
+        for member in (0..shape.roles()).map(|role| braids.member(role, braid)) {
+            bit_of.push(Mask::from(member.is_some()) << samples.len());
+            samples.extend(member);
+        }
+        let without_holes = at(shape.packets(), now).map(|packet| bits(packet).map(|role| bit_of[role]).sum());
+        let packets: SmallVec<_> = without_holes.filter(|&packet: &Mask| packet != 0).collect();
+        packets.first()?;
+        let hearing = shape.seats().iter().enumerate().filter(|(_, it)| at(&it.hears, now).next().is_some());
+        let mut receivers = self.listeners(hearing.map(|(seat, _)| braids.reader(seat, braid)));
+        if self.reads_one_pass && shape.roles() == 1 {
+            let (.., last_reader) = band.lot().locate(clock.tick - 1, samples[0]);
+            receivers.retain(|worker| *worker != self.dealing.worker(last_reader));
+        }
+        Some(Broadcast { samples, packets, receivers })
+    }
+
+    fn first_tick(&self, band: Band, clock: &Clock, block: u64) -> Option<Broadcast> {
+        let rows = u64::from(band.shape().rows());
+        let row = (block % rows) as u32;
+        let sample = band.sample(clock.tick, row, (block / rows) as Reader)?;
+        Some(Broadcast::plain(sample, self.listeners(filled_readers(band, clock, row, sample))))
+    }
+
+    fn listeners(&self, readers: impl Iterator<Item = Reader>) -> SmallVec<[WorkerIx; 8]> {
+        let workers = readers.map(|reader| self.dealing.worker(reader));
+        distinct(workers.filter(|&worker| self.map.listens_to(worker, self.segment)))
+    }
+
+    /// A plain stream, by ranges of ids.
+    pub fn plain(&self, stream: Stream, emit: &mut dyn FnMut(Broadcast)) {
+        self.ids().filter_map(|sample| self.to_holders(stream, sample)).for_each(emit);
+    }
+
+    /// A plain stream to an epoch of one round. A sample that is read twice comes for the first time, and what is held
+    /// without being read is spread over the stream.
+    pub fn in_reading_order(&self, stream: Stream, order: &Order, emit: &mut dyn FnMut(Broadcast)) {
+        let mut draws = Vec::new();
+        for readers in (0..self.map.workers()).map(|worker| self.dealing.readers(worker)) {
+            let (segments, count) = (self.segment..self.segment + 1, readers.len());
+            let positions = ReadingOrder::positions(segments, order.steps() as usize * count).enumerate();
+            draws.extend(positions.map(|(turn, at)| (turn as u32, readers[at % count], (at / count) as u32)));
+        }
+        draws.sort_by_key(|&(turn, ..)| turn);
+        let first_tick = |sample| self.plan.clocks.draws(self.grid, sample).next().map(|(tick, _)| tick);
+        let drawn = draws.into_iter().filter_map(|(_, reader, step)| order.draw(reader, step));
+        let read = drawn.filter(|it| self.reads_one_pass || first_tick(it.sample) == Some(it.tick));
+        let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| first_tick(it).is_none());
+        read.map(|it| it.sample).chain(unread).filter_map(|it| self.to_holders(stream, it)).for_each(emit);
+    }
+
+    fn to_holders(&self, stream: Stream, sample: SampleId) -> Option<Broadcast> {
+        if stream == Stream::Everything {
+            return self.map.plain(sample, 0..self.map.workers());
+        }
+        let (clocks, lot) = (&self.plan.clocks, &self.grid.lots()[self.grid.lot_of(sample)]);
+        let has_copies = stream == Stream::Fill && lot.content().arrangement != Arrangement::Independent;
+        let copies = has_copies.then(|| lot.locate(0, sample)).and_then(|(band, row, _)| {
+            Some(filled_readers(band, clocks.of(band)?, row, sample))
+        });
+        let readers = clocks.draws(self.grid, sample).map(|(_, it)| it).chain(copies.into_iter().flatten());
+        self.map.plain(sample, distinct(readers.map(|reader| self.dealing.worker(reader))).into_iter())
+    }
+
+    /// The segment's part of the corpus, by bytes. Any run of segments has some of all sizes.
+    fn ids(&self) -> Range<SampleId> {
+        let weight_before = |end: u64| u128::from(end * HEADER_BYTES + self.sizes.estimate_range(0..end));
+        let edge = |rank: u32| {
+            let target = weight_before(self.sizes.samples()) * u128::from(rank) / u128::from(SEGMENTS);
+            crate::search::first_id_where(0..self.sizes.samples(), |end| weight_before(end) >= target)
+        };
+        let rank = (SEGMENTS - 1 - self.segment).reverse_bits() >> (u32::BITS - SEGMENTS.ilog2());
+        edge(rank)..edge(rank + 1)
+    }
+}
+
+fn filled_readers<'a>(band: Band<'a>, clock: &Clock, row: u32, sample: SampleId) -> impl Iterator<Item = Reader> + use<'a> {
+    let tick = clock.tick;
+    clock.filled(band.shape(), row).map(move |ahead| band.lot().locate(tick + u64::from(ahead), sample).2)
+}

@@ -1,0 +1,69 @@
+//! An epoch is delivered in *legs*, each with a stream of its own. A leg lies within one round, and has at most one tick
+//! of any band, so all that it is decoded with is durable before it begins. Most jobs have one leg an epoch.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, JobSpec,
+    grid::{Grid, Stretch},
+};
+
+/// One leg of an epoch. The default is the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Leg {
+    pub round: u32,
+    /// Within the round.
+    pub number: u32,
+}
+
+impl Leg {
+    /// Stands for the last leg of any epoch.
+    pub const END: Self = Self { round: u32::MAX, number: u32::MAX };
+
+pub fn is_first(&self) -> bool { *self == Self::default() }
+}
+
+/// The legs of one epoch.
+#[derive(Clone, Debug)]
+pub struct Itinerary {
+    /// For each round, the number of its last leg.
+    last_numbers: Vec<u32>,
+}
+
+impl Itinerary {
+    pub fn new(spec: &JobSpec, epoch: Epoch) -> Self {
+        let Some(settings) = spec.grid.as_ref().filter(|it| it.rounds > 1 || !it.sources.is_empty()) else {
+            return Self { last_numbers: vec![0] };
+        };
+        let mut last_numbers = vec![0; settings.rounds as usize];
+        for (Leg { round, number }, _) in stretches_by_leg(&Grid::new(spec), epoch) {
+            last_numbers[round as usize] = number.max(last_numbers[round as usize]);
+        }
+        Self { last_numbers }
+    }
+
+    /// The leg with which a round is whole. One beyond the epoch counts as its last.
+    pub fn end_of(&self, round: u32) -> Leg {
+        let round = round.min(self.last_numbers.len() as u32 - 1);
+        Leg { round, number: self.last_numbers[round as usize] }
+    }
+
+    /// Absent after the last.
+    pub fn after(&self, leg: Leg) -> Option<Leg> {
+        if leg < self.end_of(leg.round) {
+            return Some(Leg { number: leg.number + 1, ..leg });
+        }
+        (leg < self.end_of(u32::MAX)).then(|| Leg { round: leg.round + 1, number: 0 })
+    }
+}
+
+/// All that the epoch reads, each stretch with the leg from which on it is due. A band's are in the order of time.
+pub(crate) fn stretches_by_leg(grid: &Grid, epoch: Epoch) -> impl Iterator<Item = (Leg, Stretch)> {
+    let mut next_legs = vec![Leg::default(); grid.band_count() as usize];
+    grid.stretches(epoch).into_iter().map(move |stretch| {
+        let next = &mut next_legs[stretch.band as usize];
+        let leg = Leg { round: stretch.round, number: 0 }.max(*next);
+        *next = Leg { number: leg.number + u32::from(stretch.rows.start == 0), ..leg };
+        (leg, stretch)
+    })
+}

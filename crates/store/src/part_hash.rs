@@ -1,0 +1,77 @@
+//! The hash of an XOR that comes in parts, in any order. No manifest has it, so the worker makes it from the parts.
+//!
+//! BLAKE3 is a binary tree over chunks. Each part is hashed by itself into a few subtrees, which are joined at the end.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use blake3::{
+    CHUNK_LEN, Hasher,
+    hazmat::{ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root},
+};
+
+/// What is known of one record's hash.
+#[derive(Clone, Debug, Default)]
+pub struct PartHash {
+    /// By the start and the end of their bytes.
+    subtrees: BTreeMap<(u64, u64), ChainingValue>,
+}
+
+impl PartHash {
+    /// Hashes the whole chunks of a part, which lies at `offset` in a record of `size` bytes.
+    pub fn of(size: u64, offset: u64, bytes: &[u8]) -> Self {
+        let (part, mut subtrees) = (offset..offset + bytes.len() as u64, BTreeMap::new());
+        let mut open = Vec::from_iter(halves(0..size).into_iter().flatten());
+        while let Some(Range { start, end }) = open.pop() {
+            if part.start <= start && end <= part.end {
+                let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
+                subtrees.insert((start, end), Hasher::new().set_input_offset(start).update(bytes).finalize_non_root());
+            } else if start < part.end && part.start < end {
+                open.extend(halves(start..end).into_iter().flatten());
+            }
+        }
+        Self { subtrees }
+    }
+
+    pub(crate) fn add(&mut self, part: Self) {
+        self.subtrees.extend(part.subtrees);
+    }
+
+    /// Absent unless every chunk has been hashed.
+    pub(crate) fn whole(&self, size: u64) -> Option<[u8; 32]> {
+        let [left, right] = halves(0..size)?;
+        Some(merge_subtrees_root(&self.subtree(left)?, &self.subtree(right)?, Mode::Hash).into())
+    }
+
+    fn subtree(&self, bytes: Range<u64>) -> Option<ChainingValue> {
+        self.subtrees.get(&(bytes.start, bytes.end)).copied().or_else(|| {
+            let [left, right] = halves(bytes)?;
+            Some(merge_subtrees_non_root(&self.subtree(left)?, &self.subtree(right)?, Mode::Hash))
+        })
+    }
+}
+
+/// The children of a subtree. A single chunk has none.
+fn halves(Range { start, end }: Range<u64>) -> Option<[Range<u64>; 2]> {
+    let middle = (end - start > CHUNK_LEN as u64).then(|| start + left_subtree_len(end - start))?;
+    Some([start..middle, middle..end])
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn parts_from_last_to_first_give_the_hash_of_the_whole(size in 1025..40_000usize, chunks in 1..9usize) {
+            let bytes = Vec::from_iter((0..size).map(|at| (at * 7 % 251) as u8));
+            let mut hash = PartHash::default();
+            for (number, part) in bytes.chunks(chunks * CHUNK_LEN).enumerate().rev() {
+                prop_assert_eq!(hash.whole(size as u64), None);
+                hash.add(PartHash::of(size as u64, (number * chunks * CHUNK_LEN) as u64, part));
+            }
+            prop_assert_eq!(hash.whole(size as u64), Some(blake3::hash(&bytes).into()));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! From a braid's packets and stored records to new records, each a sample or an XOR.
+//!
+//! A sample is judged by its label alone. So an XOR that has rotted, or was made from wrong bytes, can only make a later
+//! sample fail its hash, and that sample is then fetched.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use reshuffle_plan::{Cast, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, solve};
+use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
+use reshuffle_wire::{
+    block::{Header, xor},
+    pool::Pool,
+};
+use smallvec::SmallVec;
+
+use super::decode::{ArrivedBlock, DecodedBlock, Piece};
+
+pub struct BraidToDecode {
+    pub block: ArrivedBlock,
+    /// Both may have records of other braids, which are passed over.
+    pub wants: SmallVec<[RecordId; 4]>,
+    pub side_information: SmallVec<[(RecordId, ReadTask); 3]>,
+}
+
+/// How one record is made: the XOR of some *terms*, which count through the packets and then the side information.
+struct Recipe {
+    record: RecordId,
+    mask: Mask,
+    terms: SmallVec<[usize; MAX_BRAID_SAMPLES]>,
+    /// Where in the buffer of all that the block yields.
+    place: Range<usize>,
+}
+
+impl BraidToDecode {
+    pub fn decode(mut self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+        let (terms, recipes) = self.recipes();
+        let mut made = buffers.take(recipes.last().map_or(0, |last| last.place.end));
+        let mut used = SmallVec::new();
+        let reading = self.make(&terms, &recipes, &mut made, &mut used, disk, scratch);
+
+        let (memory_bytes, made) = (self.block.memory_bytes(), buffers.share(made));
+        let ArrivedBlock { header, bytes, .. } = self.block;
+        bytes.give_back(buffers);
+        let piece = |recipe: &Recipe| piece(&header, recipe, made.slice(recipe.place.clone()));
+        let mut pieces: SmallVec<_> = recipes.iter().filter(|_| reading.is_ok()).map(piece).collect();
+        let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));
+        pieces.retain(|piece: &mut Piece| !(has_failed && piece.label().record.is_xor()));
+        let suspects = if has_failed { used.to_vec() } else { Vec::new() };
+        DecodedBlock { pieces, is_stripe: header.stripes() > 1, suspects, memory_bytes }
+    }
+
+    /// The mask of each term, and a recipe for each want that follows from them.
+    fn recipes(&mut self) -> (SmallVec<[Mask; 8]>, SmallVec<[Recipe; 3]>) {
+        let header = &self.block.header;
+        let cast = Cast(std::array::from_fn(|at| header.labels.get(at).map(|label| label.sample)));
+        let mut terms = SmallVec::from_slice(&header.packets);
+        self.side_information.retain(|(record, _)| cast.mask_of(*record).map(|mask| terms.push(mask)).is_some());
+        let mut end = 0;
+        let recipe = |&record: &RecordId| {
+            let mask = cast.mask_of(record)?;
+            let (terms, start) = (solve(&terms, mask)?, end);
+            end += length(header.span_of_xor(mask));
+            Some(Recipe { record, mask, terms, place: start..end })
+        };
+        let recipes = self.wants.iter().filter_map(recipe).collect();
+        (terms, recipes)
+    }
+
+    /// Reads each term that is needed once, and lists the records among them in `used`.
+    fn make(
+        &self,
+        terms: &[Mask],
+        recipes: &[Recipe],
+        made: &mut [u8],
+        used: &mut SmallVec<[RecordId; 3]>,
+        disk: &dyn Disk,
+        scratch: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let ArrivedBlock { header, bytes, payload_start } = &self.block;
+        let packets = header.packet_ranges();
+        for (term, &mask) in terms.iter().enumerate() {
+            let mut takers = recipes.iter().filter(|recipe| recipe.terms.contains(&term)).peekable();
+            let source = match packets.get(term) {
+                _ if takers.peek().is_none() => continue,
+                Some(packet) => &bytes.as_slice()[*payload_start..][packet.clone()],
+                None => {
+                    let ((record, read), span) = (&self.side_information[term - packets.len()], header.span_of_xor(mask));
+                    let (offset, length) = (span.start, length(span));
+                    scratch.resize(length.max(scratch.len()), 0);
+                    used.push(*record);
+                    read.run(disk, offset, &mut scratch[..length])?;
+                    &scratch[..length]
+                }
+            };
+            for recipe in takers {
+                let target = &mut made[recipe.place.clone()];
+                if recipe.terms[0] == term { copy_padded(target, source) } else { xor(target, source) }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn piece(header: &Header, &Recipe { record, mask, .. }: &Recipe, bytes: Bytes) -> Piece {
+    if !record.is_xor() {
+        return Piece::of(header, mask.trailing_zeros() as usize, bytes);
+    }
+    if header.stripes() == 1 {
+        return Piece::Whole(Verified::xor(record, bytes));
+    }
+    let (size, offset) = (header.longest(mask), header.span_of_xor(mask).start);
+    let label = RecordLabel { record, size, hash: [0; 32], key: Vec::new() };
+    Piece::Stripe { label, offset, hash: PartHash::of(size, offset, &bytes), bytes }
+}
+
+fn length(span: Range<u64>) -> usize {
+    (span.end - span.start) as usize
+}
+
+fn copy_padded(target: &mut [u8], source: &[u8]) {
+    let (copied, padding) = target.split_at_mut(source.len().min(target.len()));
+    copied.copy_from_slice(&source[..copied.len()]);
+    padding.fill(0);
+}
