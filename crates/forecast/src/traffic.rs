@@ -68,6 +68,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
         id: GoalId(1),
         epoch,
         stream: Stream::Step,
+        leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
         early_start: None,

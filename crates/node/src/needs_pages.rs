@@ -123,7 +123,7 @@ fn part_of(needs: &Needs, start: usize, end: usize) -> Needs {
         Wanted::Only(_) => Wanted::Only(listed),
     };
     let skipped_segments = if start == 0 { needs.skipped_segments.clone() } else { Vec::new() };
-Needs { wanted, lacks, resends, skipped_segments }
+    Needs { wanted, lacks, resends, skipped_segments }
 }
 
 #[cfg(test)]
@@ -132,7 +132,12 @@ mod tests {
 
     fn needs(wanted: usize, lacks: usize) -> Arc<Needs> {
         let list = |count: usize| (0..count as u64).map(RecordId::from).collect();
-        Arc::new(Needs { wanted: Wanted::AllBut(list(wanted)), lacks: list(lacks), resends: list(lacks / 2), skipped_segments: vec![7] })
+        Arc::new(Needs {
+            wanted: Wanted::AllBut(list(wanted)),
+            lacks: list(lacks),
+            resends: list(lacks / 2),
+            skipped_segments: vec![7],
+        })
     }
 
     #[test]

@@ -53,7 +53,9 @@ impl JobSpec {
     }
 
     /// In how many parts each epoch is delivered.
-    pub fn rounds(&self) -> u32 { self.grid.as_ref().map_or(1, |grid| grid.rounds) }
+    pub fn rounds(&self) -> u32 {
+        self.grid.as_ref().map_or(1, |grid| grid.rounds)
+    }
 
     /// What trainers read in an average epoch.
     pub fn epoch_bytes(&self) -> u64 {

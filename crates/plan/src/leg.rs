@@ -20,7 +20,9 @@ impl Leg {
     /// Stands for the last leg of any epoch.
     pub const END: Self = Self { round: u32::MAX, number: u32::MAX };
 
-pub fn is_first(&self) -> bool { *self == Self::default() }
+    pub fn is_first(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The legs of one epoch.

@@ -38,14 +38,23 @@ pub enum Wanted {
 }
 
 impl Needs {
-    pub const NO_EXCEPTIONS: Self =
-        Self { wanted: Wanted::AllBut(Vec::new()), lacks: Vec::new(), resends: Vec::new(), skipped_segments: Vec::new() };
-    pub const NOTHING: Self =
-        Self { wanted: Wanted::Only(Vec::new()), lacks: Vec::new(), resends: Vec::new(), skipped_segments: Vec::new() };
+    pub const NO_EXCEPTIONS: Self = Self {
+        wanted: Wanted::AllBut(Vec::new()),
+        lacks: Vec::new(),
+        resends: Vec::new(),
+        skipped_segments: Vec::new(),
+    };
+    pub const NOTHING: Self = Self {
+        wanted: Wanted::Only(Vec::new()),
+        lacks: Vec::new(),
+        resends: Vec::new(),
+        skipped_segments: Vec::new(),
+    };
 
     pub fn memory_bytes(&self) -> u64 {
         let (Wanted::AllBut(listed) | Wanted::Only(listed)) = &self.wanted;
-        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<RecordId>() + self.skipped_segments.capacity() * size_of::<u16>()) as u64
+        ((listed.capacity() + self.lacks.capacity() + self.resends.capacity()) * size_of::<RecordId>()
+            + self.skipped_segments.capacity() * size_of::<u16>()) as u64
     }
 
     pub fn wants(&self, record: impl Into<RecordId>) -> bool {
@@ -183,11 +192,15 @@ impl StorageMap {
         }
         asked.sort_unstable();
         asked.dedup();
-        let plain = |asked: &[(SampleId, WorkerIx)]| Broadcast::plain(asked[0].0, asked.iter().map(|&(_, worker)| worker).collect());
+        let plain = |asked: &[(SampleId, WorkerIx)]| {
+            Broadcast::plain(asked[0].0, asked.iter().map(|&(_, worker)| worker).collect())
+        };
         asked.chunk_by(|a, b| a.0 == b.0).map(plain).collect()
     }
 
-    pub(crate) fn workers(&self) -> u32 { self.needs.len() as u32 }
+    pub(crate) fn workers(&self) -> u32 {
+        self.needs.len() as u32
+    }
 
     /// Whether the worker takes its blocks in this segment of a step of the grid.
     pub(crate) fn listens_to(&self, worker: WorkerIx, segment: u32) -> bool {
@@ -195,7 +208,11 @@ impl StorageMap {
         matches!(wanted, Wanted::AllBut(_)) && skipped_segments.binary_search(&(segment as u16)).is_err()
     }
 
-    pub(crate) fn plain(&self, sample: SampleId, offered_to: impl Iterator<Item = WorkerIx>) -> Option<Broadcast> {
+    pub(crate) fn plain(
+        &self,
+        sample: SampleId,
+        offered_to: impl Iterator<Item = WorkerIx>,
+    ) -> Option<Broadcast> {
         let receivers: SmallVec<_> =
             offered_to.filter(|&worker| self.needs[worker as usize].wants(sample)).collect();
         (!receivers.is_empty()).then(|| Broadcast::plain(sample, receivers))

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Epoch, JobSpec, Membership, NarrowId, SEGMENTS, SampleId, SchemeKind, WorkerIx, in_training_order,
+    threads::{in_parallel, threads_for},
 };
 
 const SAMPLES_A_THREAD: u64 = 1 << 20;

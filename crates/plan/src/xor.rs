@@ -85,7 +85,10 @@ impl Cast {
         });
         let holes = roles & self.roles(|sample| sample.is_none());
         let masks = records.filter_map(|&record| self.mask_of(record)).chain([0]);
-        masks.flat_map(|mask| subsets(holes).map(move |holes| mask | holes)).filter(|&mask| mask != 0).collect()
+        masks
+            .flat_map(|mask| subsets(holes).map(move |holes| mask | holes))
+            .filter(|&mask| mask != 0)
+            .collect()
     }
 
     fn roles(&self, test: impl Fn(Option<SampleId>) -> bool) -> Mask {

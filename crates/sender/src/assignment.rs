@@ -58,7 +58,8 @@ impl Assignment {
     /// Those for the same epoch are of use under whichever goal they were sent. But a master that repeats a goal
     /// has taken the unfinished chunks back, and will have them sent in full.
     pub fn is_made_useless_by(&self, goal: Goal) -> bool {
-        goal.epoch != self.goal.epoch || (goal.id == self.goal.id && !self.chunks.is_empty())
+        (goal.epoch, goal.leg) != (self.goal.epoch, self.goal.leg)
+            || (goal.id == self.goal.id && !self.chunks.is_empty())
     }
 
     /// The segments that have yet to be planned, oldest chunk first.

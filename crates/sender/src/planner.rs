@@ -10,9 +10,7 @@ use std::{
     ops::Range,
 };
 
-use reshuffle_plan::{
-    Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx,
-};
+use reshuffle_plan::{Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx};
 use reshuffle_wire::{control::Goal, relay::AddressBook};
 
 use super::{
@@ -177,8 +175,8 @@ impl Tables {
                 bytes = 0;
             }
         };
-let order = if goal.early_start.is_some() { SendingOrder::Reading } else { SendingOrder::Any };
-self.layout.broadcasts(&self.map, goal.route(), order, segment, add);
+        let order = if goal.early_start.is_some() { SendingOrder::Reading } else { SendingOrder::Any };
+        self.layout.broadcasts(&self.map, goal.route(), order, segment, add);
         if !items.is_empty() {
             batches.push(Batch::new(BatchKind::Stream(chunk), items));
         }

@@ -275,6 +275,7 @@ fn pursue(id: GoalId, epoch: u64) -> Order {
             id,
             epoch,
             stream: Stream::Fill,
+            leg: Default::default(),
             pace: Default::default(),
             yields_room: false,
             early_start: None,

@@ -52,7 +52,15 @@ unsafe impl GlobalAlloc for Capped {
 }
 
 fn first_goal(stream: Stream) -> Goal {
-    Goal { id: GoalId(1), epoch: 1, stream, pace: Default::default(), yields_room: false, early_start: None }
+    Goal {
+        id: GoalId(1),
+        epoch: 1,
+        stream,
+        leg: Default::default(),
+        pace: Default::default(),
+        yields_room: false,
+        early_start: None,
+    }
 }
 
 /// Samples of one byte. The profile is made as a peer would make it, since listing billions takes long.

@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use blake3::{
     CHUNK_LEN, Hasher,
-    hazmat::{ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root},
+    hazmat::{
+        ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root,
+    },
 };
 
 /// What is known of one record's hash.
@@ -24,7 +26,10 @@ impl PartHash {
         while let Some(Range { start, end }) = open.pop() {
             if part.start <= start && end <= part.end {
                 let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
-                subtrees.insert((start, end), Hasher::new().set_input_offset(start).update(bytes).finalize_non_root());
+                subtrees.insert(
+                    (start, end),
+                    Hasher::new().set_input_offset(start).update(bytes).finalize_non_root(),
+                );
             } else if start < part.end && part.start < end {
                 open.extend(halves(start..end).into_iter().flatten());
             }

@@ -187,7 +187,9 @@ impl Store {
 
     /// For the draft of an XOR, before each [`Self::put_part`]. It is held under the hash that these add up to.
     pub fn add_part_hash(&mut self, record: RecordId, hash: PartHash) {
-        if let Some(draft) = self.drafts.get_mut(&record) { draft.hash.add(hash); }
+        if let Some(draft) = self.drafts.get_mut(&record) {
+            draft.hash.add(hash);
+        }
     }
 
     /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last

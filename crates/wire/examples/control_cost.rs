@@ -33,6 +33,7 @@ fn main() {
         id: GoalId(400),
         epoch: 400,
         stream: Stream::Step,
+        leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
         early_start: None,

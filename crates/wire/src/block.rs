@@ -168,8 +168,9 @@ impl Header {
 
     /// How many blocks the group takes.
     pub fn stripes(&self) -> u32 {
-        let most_bytes = MAX_PAYLOAD_BYTES / self.packets.len() as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
-self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
+        let most_bytes =
+            MAX_PAYLOAD_BYTES / self.packets.len() as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
+        self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
     }
 
     /// The bytes of a sample that this stripe covers; empty past the sample's end.
@@ -178,17 +179,22 @@ self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
     }
 
     /// As [`Self::span`], for the XOR of some samples.
-    pub fn span_of_xor(&self, samples: Mask) -> Range<u64> { self.span_of(self.longest(samples)) }
+    pub fn span_of_xor(&self, samples: Mask) -> Range<u64> {
+        self.span_of(self.longest(samples))
+    }
 
     /// Whether each label has its own hash.
-    pub fn has_hashes(&self) -> bool { self.joint_hashes.is_empty() }
+    pub fn has_hashes(&self) -> bool {
+        self.joint_hashes.is_empty()
+    }
 
     pub fn payload_bytes(&self) -> usize {
         self.packet_ranges().last().map_or(0, |last| last.end)
     }
 
     fn span_of(&self, size: u64) -> Range<u64> {
-        let stripe_bytes = self.longest(Mask::MAX).div_ceil(self.stripes().into()).next_multiple_of(STRIPE_UNIT_BYTES);
+        let stripe_bytes =
+            self.longest(Mask::MAX).div_ceil(self.stripes().into()).next_multiple_of(STRIPE_UNIT_BYTES);
         let start = u64::from(self.stripe) * stripe_bytes;
         start.min(size)..(start + stripe_bytes).min(size)
     }

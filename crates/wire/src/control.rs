@@ -10,8 +10,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_agreement::newtype;
 pub use reshuffle_agreement::{BallotNumber, Generation, LaunchId, MasterId, RunId, Seal, Term};
-use reshuffle_plan::{Leg, Route, 
-    Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Membership, Needs, Pace, Portion, Stream, WorkerIx,
+use reshuffle_plan::{
+    Checkpoint, CheckpointId, DiskLimit, Epoch, JobSpec, Leg, Membership, Needs, Pace, Portion, Route,
+    Stream, WorkerIx,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +72,9 @@ impl Goal {
         self.epoch > 0 || !self.leg.is_first() || self.stream != Stream::Step
     }
 
-pub fn route(&self) -> Route { Route { stream: self.stream, epoch: self.epoch, leg: self.leg } }
+    pub fn route(&self) -> Route {
+        Route { stream: self.stream, epoch: self.epoch, leg: self.leg }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,6 +60,7 @@ fn directive() -> FromMaster {
         id: GoalId(2),
         epoch: 3,
         stream: Stream::Fill,
+        leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
         early_start: None,

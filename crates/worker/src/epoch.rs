@@ -352,7 +352,8 @@ impl EpochState {
         let is_early = goal.is_some() && self.job.is_filling;
         let origin = if is_early { self.earlier_release.clone() } else { release.clone() };
         let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
-        let target = Target { release, readable, members, goal, is_filling, origin };
+        let leg = self.goal.map(|goal| goal.leg).unwrap_or_default();
+        let target = Target { release, readable, members, goal, leg, is_filling, origin };
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
         let is_new_release =
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
@@ -379,12 +380,14 @@ impl EpochState {
         self.target = Some(target);
     }
 
-    pub fn plan_if_due(&mut self, pool: &mut dyn DiskPool) {
+    pub fn plan_if_due(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: self.spec.clone(),
             worker: self.name.clone(),
             memory: self.memory,
+            disk: self.disk,
+            held: if self.spec.grid.is_some() { cache.plan().held() } else { Vec::new() },
             target: target.clone(),
             released: self.released().cloned(),
             planner: mem::take(&mut self.planner),
@@ -408,6 +411,7 @@ impl EpochState {
             self.phase = Phase::Draining(Box::new(EpochPlan {
                 released,
                 share: Err(line),
+                budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
                 exchange: None,
                 validation: self.validation.clone(),
@@ -458,7 +462,7 @@ impl EpochState {
             outgoing_bytes = outgoing_bytes.max(self.outgoing.1);
         }
         let members = &self.target.as_ref().expect("a plan is for a target").members;
-        let mut budget = Budget::new(self.disk, &self.spec, members.count());
+        let mut budget = plan.budget;
         let share = match share {
             // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
             // should that make way just because both slices are short.

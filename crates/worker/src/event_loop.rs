@@ -345,12 +345,12 @@ impl Worker {
                 return None;
             }
             state.aim_by_the_record();
-            state.plan_if_due(pool);
+            state.plan_if_due(cache, pool);
             state.apply_plan(now, cache);
             return cache.poll(now, state.cache_mode(), pool);
         }
 
-        state.plan_if_due(pool);
+        state.plan_if_due(cache, pool);
         state.apply_plan(now, cache);
         cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {

@@ -30,6 +30,7 @@ fn to_epoch_8() -> Option<Goal> {
         id: GoalId(1),
         epoch: 8,
         stream: Stream::Step,
+        leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
         early_start: None,

@@ -170,7 +170,15 @@ impl Director {
         let pace = recent_pace(&self.log.epochs, self.log.link.bits_per_second);
         let goal = wanted.map(|(epoch, stream)| {
             let (yields_room, early_start) = (self.has_starved_member(), self.early_start());
-            Goal { id: GoalId(self.goals_set), epoch, stream, pace, yields_room, early_start }
+            Goal {
+                id: GoalId(self.goals_set),
+                epoch,
+                stream,
+                leg: Default::default(),
+                pace,
+                yields_room,
+                early_start,
+            }
         });
         // A sender that was idle at the end of the last stream would take 20 s to win its share back.
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {

@@ -109,9 +109,12 @@ impl DiskPlan {
 
         let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
         let pinned_bytes = entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum();
+        let has_xors = entries.iter().any(|(record, _)| record.is_xor());
         let mut plan = Self {
             sizes: sizes.clone(),
-stream: share.stream, has_fixed_packets: share.has_fixed_packets, has_xors: entries.iter().any(|(record, _)| record.is_xor()),
+            stream: share.stream,
+            has_fixed_packets: share.has_fixed_packets,
+            has_xors,
             cohorts: Cohorts::of(
                 entries.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
             ),

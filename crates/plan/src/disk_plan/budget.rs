@@ -53,10 +53,31 @@ impl Budget {
         }
     }
 
+    /// For a worker with so many of a job's readers. With rounds, two of them take the place of the slice.
+    pub fn of_readers(limit: DiskLimit, spec: &JobSpec, readers: u32) -> Self {
+        let spare = match limit {
+            DiskLimit::JobSpare => spec.spare,
+            DiskLimit::OwnSpare(spare) => spare,
+            DiskLimit::Bytes(bytes) => return Self::Fixed(bytes),
+        };
+        let all_readers = spec.grid.as_ref().map_or(1, |grid| grid.readers);
+        let bytes = |slices: f64| {
+            (slices * spec.epoch_bytes() as f64 * f64::from(readers) / f64::from(all_readers)) as u64
+        };
+        match spec.rounds() {
+            1 => Self::SlicePlus(bytes(spare)),
+            _ => Self::SlicePlusAtLeast { spare_bytes: 0, least_bytes: bytes(slices_in_hand(spec) + spare) },
+        }
+    }
+
     pub fn holds_whole_corpus(limit: impl Into<DiskLimit>, spec: &JobSpec, workers: u32) -> bool {
+        let corpus_slices = spec.grid.as_ref().map_or(workers.into(), |grid| {
+            let epochs_a_pass = spec.sizes.bytes().max(1) as f64 / spec.epoch_bytes().max(1) as f64;
+            epochs_a_pass * f64::from(grid.readers) / f64::from(grid.readers / workers)
+        });
         match limit.into() {
-            DiskLimit::JobSpare => 1.0 + spec.spare >= f64::from(workers),
-            DiskLimit::OwnSpare(spare) => 1.0 + spare >= f64::from(workers),
+            DiskLimit::JobSpare => slices_in_hand(spec) + spec.spare >= corpus_slices,
+            DiskLimit::OwnSpare(spare) => slices_in_hand(spec) + spare >= corpus_slices,
             DiskLimit::Bytes(bytes) => {
                 bytes >= spec.sizes.bytes().saturating_add(spec.sizes.ample_validation_part(workers))
             }
@@ -83,4 +104,9 @@ impl Budget {
             }
         }
     }
+}
+
+/// How much of a slice a budget has room for beside the spare.
+fn slices_in_hand(spec: &JobSpec) -> f64 {
+    (2.0 / f64::from(spec.rounds())).min(1.0)
 }

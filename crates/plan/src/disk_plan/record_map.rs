@@ -71,7 +71,8 @@ impl<T> RecordMap<T> {
     }
 
     fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
-        let &[start, end] = self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
+        let &[start, end] =
+            self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
         Some(start as usize..end as usize)
     }
 }

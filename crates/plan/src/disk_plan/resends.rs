@@ -20,7 +20,10 @@ const LATER: u32 = 1 << 16;
 impl DiskPlan {
     /// Adds to the `arrivals` of the step to `epoch` what is to be resent, if this disk is such a one.
     pub(super) fn count_on_resends(&mut self, epoch: Epoch, arrivals: &mut Vec<Arrival>) {
-        if self.has_fixed_packets || !matches!(self.stream, Stream::Step | Stream::Fill) || !self.is_far_below_the_layout() {
+        if self.has_fixed_packets
+            || !matches!(self.stream, Stream::Step | Stream::Fill)
+            || !self.is_far_below_the_layout()
+        {
             return;
         }
         let mut offered = Vec::from_iter(arrivals.iter().flat_map(|arrival| arrival.wants.iter().copied()));

@@ -31,7 +31,8 @@ impl Share {
         epoch: 0,
         holdings: Vec::new(),
         arrivals: Vec::new(),
-        has_keepsakes: false, has_fixed_packets: false,
+        has_keepsakes: false,
+        has_fixed_packets: false,
         last_uses: Vec::new(),
         owed: Vec::new(),
         validation: Vec::new(),
@@ -89,7 +90,7 @@ impl Share {
         let holdings = scheme.holdings(epoch, worker);
         let (has_keepsakes, last_uses) =
             (stream == Stream::Step && scheme.has_keepsakes(), scheme.last_uses(stream, epoch, worker));
-let share = Self { stream, epoch, holdings, arrivals, has_keepsakes, last_uses, ..Self::NONE };
-if stream == Stream::Everything { share.with_whole_corpus(samples) } else { share }
+        let share = Self { stream, epoch, holdings, arrivals, has_keepsakes, last_uses, ..Self::NONE };
+        if stream == Stream::Everything { share.with_whole_corpus(samples) } else { share }
     }
 }

@@ -85,7 +85,9 @@ impl DiskPlan {
 
     /// Whether stripes can be in each other's way. It saves most jobs a look at every group.
     pub(super) fn may_have_stripes(&self) -> bool {
-        !self.has_fixed_packets && self.slice_samples <= MOST_SLICE_SAMPLES && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
+        !self.has_fixed_packets
+            && self.slice_samples <= MOST_SLICE_SAMPLES
+            && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
     }
 
     pub(super) fn is_striped(&self, Arrival { wants, uses, .. }: &Arrival) -> bool {

@@ -22,10 +22,13 @@ impl DiskPlan {
                 && !(may_have_stripes && self.is_striped(arrival));
             // Two seats of one worker may want the same record. The first makes it.
             arrival.wants.retain(|&mut record| {
-                let Some(entry) = self.entries.get_mut(record).filter(|it| it.arrival.is_none()) else { return false };
+                let Some(entry) = self.entries.get_mut(record).filter(|it| it.arrival.is_none()) else {
+                    return false;
+                };
                 (entry.offered, entry.arrival) = (true, Some(index as u32));
                 entry.awaited = costs_nothing && !entry.held;
-true });
+                true
+            });
         }
         let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
         let mut ration = self.ration_bytes();
@@ -81,7 +84,9 @@ true });
         if self.stream == Stream::Exchange {
             return Needs::NOTHING;
         }
-if self.has_fixed_packets && self.stream == Stream::Step { return self.needs_by_segment(is_usable); }
+        if self.has_fixed_packets && self.stream == Stream::Step {
+            return self.needs_by_segment(is_usable);
+        }
         let offered = self.entries.values().filter(|entry| entry.offered).count() as u32;
         let wanted = if self.awaited * 2 <= offered {
             Wanted::Only(self.sorted(|entry| entry.awaited))
@@ -90,7 +95,7 @@ if self.has_fixed_packets && self.stream == Stream::Step { return self.needs_by_
         };
         let mut lacks = self.sorted(|entry| entry.uses > 0);
         lacks.retain(|&record| !(self.is(record, |it| it.held && !it.is_forgone) && is_usable(record)));
-        Needs { wanted, lacks, resends: self.resends() }
+        Needs { wanted, lacks, resends: self.resends(), ..Needs::NOTHING }
     }
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use super::{Band, BandIx, Shape, Tick, Weight};
+use super::{Band, BandIx, Reader, Shape, Tick, Weight};
 use crate::{Epoch, Permutation, Place, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
@@ -67,6 +67,12 @@ impl Content {
     }
 }
 
+pub struct Whereabouts<'a> {
+    pub band: Band<'a>,
+    pub row: u32,
+    pub reader: Reader,
+}
+
 /// What each purpose of a lot's key is told apart by.
 pub(super) enum Purpose {
     Scatter = 0,
@@ -128,7 +134,15 @@ impl Lot {
         self.content.ids.end.checked_sub(from_the_end.into()).filter(|id| self.content.ids.contains(id))
     }
 
-    pub(super) fn place_of(&self, tick: Tick, sample: SampleId) -> Place {
+    /// Where one of its samples is in a pass.
+    pub fn locate(&self, tick: Tick, sample: SampleId) -> Whereabouts<'_> {
+        let place = self.place_of(tick, sample);
+        let band = self.band_with(place.0 / self.readers);
+        let row = (place.0 - band.places().start) % band.shape().rows();
+        Whereabouts { band, row, reader: band.reader_at(tick, place) }
+    }
+
+    fn place_of(&self, tick: Tick, sample: SampleId) -> Place {
         let rank = self.of_places.size() - (self.content.ids.end - sample) as u32;
         Place(self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank)))
     }

@@ -26,7 +26,7 @@ use self::choice::{Copies, Reading, Rows, share_disk};
 pub use self::{
     band::{Band, Braids},
     dealing::Dealing,
-    lot::{Arrangement, Content, Lot},
+    lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Drawn, Order},
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
@@ -160,8 +160,11 @@ impl Grid {
 
     /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.
     pub fn reader_of(&self, sample: SampleId, tick: Tick) -> Option<Reader> {
-        let lot = self.lots.get(self.lots.partition_point(|lot| lot.content().ids.end <= sample))?;
-        let place = lot.place_of(tick, sample);
-        Some(lot.band_with(place.0 / self.readers).reader_at(tick, place))
+        Some(self.lots.get(self.lot_of(sample))?.locate(tick, sample).reader)
+    }
+
+    /// Which of the [`lots`](Self::lots) has this training sample.
+    pub fn lot_of(&self, sample: SampleId) -> usize {
+        self.lots.partition_point(|lot| lot.content().ids.end <= sample)
     }
 }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::turn::{Fate, fates};
 use crate::{
     Epoch, Leg, SampleId,
-    grid::{Band, Grid, Reader, Shape, Tick},
+    grid::{Band, Grid, Reader, Shape, Tick, Whereabouts},
     leg::stretches_by_leg,
 };
 
@@ -66,7 +66,7 @@ impl Clocks {
     pub fn draws(&self, grid: &Grid, sample: SampleId) -> impl Iterator<Item = (Tick, Reader)> {
         let lot = grid.lot_of(sample);
         self.passes_due[lot].iter().filter_map(move |&tick| {
-            let (band, row, reader) = grid.lots()[lot].locate(tick, sample);
+            let Whereabouts { band, row, reader } = grid.lots()[lot].locate(tick, sample);
             self.of(band)?.is_due(tick, row).then_some((tick, reader))
         })
     }
@@ -75,7 +75,7 @@ impl Clocks {
     pub fn keeper(&self, grid: &Grid, sample: SampleId) -> Option<Reader> {
         let lot = grid.lot_of(sample);
         (0..=self.last_passes[lot]?).rev().take(2).find_map(|tick| {
-            let (band, row, reader) = grid.lots()[lot].locate(tick, sample);
+            let Whereabouts { band, row, reader } = grid.lots()[lot].locate(tick, sample);
             let clock = self.of(band)?;
             (tick < clock.tick || (tick == clock.tick && !clock.is_left_for_later(row))).then_some(reader)
         })

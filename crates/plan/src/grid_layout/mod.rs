@@ -77,7 +77,7 @@ impl Layout for GridLayout {
         let samples = self.spec.sizes.samples() / u64::from(grid.readers()) * readers.len() as u64;
         let threads = threads_for(samples.div_ceil(SAMPLES_A_THREAD));
         let parts = in_parallel(Vec::from_iter(0..threads), |first| {
-            let mut builder = ShareBuilder::new(grid, plan, stream, readers, held);
+            let mut builder = ShareBuilder::new(plan, stream, readers, held);
             grid.bands().skip(first).step_by(threads).for_each(|band| builder.add(band));
             builder.finish()
         });

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{LegPlan, clocks::Clock, timetable::Blocks};
 use crate::{
     Broadcast, Bundle, Mask, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx, bits,
-    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Time, at},
+    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Time, Whereabouts, at},
     reading_order::ReadingOrder,
     scheme::distinct,
     segments::HEADER_BYTES,
@@ -50,13 +50,14 @@ impl SegmentPlanner<'_> {
             bit_of.push(Mask::from(member.is_some()) << samples.len());
             samples.extend(member);
         }
-        let without_holes = at(shape.packets(), now).map(|packet| bits(packet).map(|role| bit_of[role]).sum());
+        let without_holes =
+            at(shape.packets(), now).map(|packet| bits(packet).map(|role| bit_of[role]).sum());
         let packets: SmallVec<_> = without_holes.filter(|&packet: &Mask| packet != 0).collect();
         packets.first()?;
         let hearing = shape.seats().iter().enumerate().filter(|(_, it)| at(&it.hears, now).next().is_some());
         let mut receivers = self.listeners(hearing.map(|(seat, _)| braids.reader(seat, braid)));
         if self.reads_one_pass && shape.roles() == 1 {
-            let (.., last_reader) = band.lot().locate(clock.tick - 1, samples[0]);
+            let last_reader = band.lot().locate(clock.tick - 1, samples[0]).reader;
             receivers.retain(|worker| *worker != self.dealing.worker(last_reader));
         }
         Some(Broadcast { samples, packets, receivers })
@@ -102,9 +103,10 @@ impl SegmentPlanner<'_> {
         }
         let (clocks, lot) = (&self.plan.clocks, &self.grid.lots()[self.grid.lot_of(sample)]);
         let has_copies = stream == Stream::Fill && lot.content().arrangement != Arrangement::Independent;
-        let copies = has_copies.then(|| lot.locate(0, sample)).and_then(|(band, row, _)| {
-            Some(filled_readers(band, clocks.of(band)?, row, sample))
-        });
+        let copies =
+            has_copies.then(|| lot.locate(0, sample)).and_then(|Whereabouts { band, row, .. }| {
+                Some(filled_readers(band, clocks.of(band)?, row, sample))
+            });
         let readers = clocks.draws(self.grid, sample).map(|(_, it)| it).chain(copies.into_iter().flatten());
         self.map.plain(sample, distinct(readers.map(|reader| self.dealing.worker(reader))).into_iter())
     }
@@ -121,7 +123,14 @@ impl SegmentPlanner<'_> {
     }
 }
 
-fn filled_readers<'a>(band: Band<'a>, clock: &Clock, row: u32, sample: SampleId) -> impl Iterator<Item = Reader> + use<'a> {
+fn filled_readers<'a>(
+    band: Band<'a>,
+    clock: &Clock,
+    row: u32,
+    sample: SampleId,
+) -> impl Iterator<Item = Reader> + use<'a> {
     let tick = clock.tick;
-    clock.filled(band.shape(), row).map(move |ahead| band.lot().locate(tick + u64::from(ahead), sample).2)
+    clock
+        .filled(band.shape(), row)
+        .map(move |ahead| band.lot().locate(tick + u64::from(ahead), sample).reader)
 }

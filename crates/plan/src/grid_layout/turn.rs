@@ -29,26 +29,36 @@ impl Turn {
     pub fn new(seat: &Seat, now: Time, is_ticking: bool, known: MaskSet) -> Self {
         let heard = Vec::from_iter(at(&seat.hears, now).filter(|_| is_ticking));
         let cost = |turn: &Self| {
-            (turn.unmet_wants, turn.keeps.iter().filter(|&&(mask, _)| !seat.own.contains(&(now, mask))).count())
+            (
+                turn.unmet_wants,
+                turn.keeps.iter().filter(|&&(mask, _)| !seat.own.contains(&(now, mask))).count(),
+            )
         };
         // On a tie it does without the block, as when it has had that before a restart.
-        std::cmp::min_by_key(Self::hearing(&[], seat, now, known), Self::hearing(&heard, seat, now, known), cost)
+        std::cmp::min_by_key(
+            Self::hearing(&[], seat, now, known),
+            Self::hearing(&heard, seat, now, known),
+            cost,
+        )
     }
 
     fn hearing(heard: &[Mask], seat: &Seat, now: Time, known: MaskSet) -> Self {
         let within_reach = if heard.is_empty() { known } else { known.with(heard.iter().copied()).span() };
         let unmet_wants = at(&seat.wants, now).filter(|&want| !within_reach.contains(want)).count();
-let mut turn = Self { unmet_wants, ..Self::default() };
+        let mut turn = Self { unmet_wants, ..Self::default() };
         for &(due, want) in seat.wants.iter().filter(|&&(due, _)| due > now) {
             let mut candidates = Vec::from_iter(within_reach.iter());
             candidates.sort_by_key(|&mask| (mask != want, !known.contains(mask), mask.count_ones()));
             let chosen = match coming(seat, now, due) {
-                Some(coming) => cheapest(want, coming.with(turn.kept().iter()), seat, now, &candidates, known),
+                Some(coming) => {
+                    cheapest(want, coming.with(turn.kept().iter()), seat, now, &candidates, known)
+                }
                 None => within_reach.contains(want).then(|| MaskSet::from_iter([want])),
             };
             turn.unmet_wants += usize::from(chosen.is_none());
-let (chosen, kept) = (chosen.unwrap_or_default(), turn.kept());
-            turn.keeps.extend(chosen.iter().filter(|&it| !kept.contains(it)).map(|it| (it, (due - now) as u32)));
+            let (chosen, kept) = (chosen.unwrap_or_default(), turn.kept());
+            turn.keeps
+                .extend(chosen.iter().filter(|&it| !kept.contains(it)).map(|it| (it, (due - now) as u32)));
         }
         let needed = turn.kept().with(at(&seat.wants, now));
         turn.makes = needed.iter().filter(|&it| within_reach.contains(it) && !known.contains(it)).collect();
@@ -73,7 +83,14 @@ fn coming(seat: &Seat, now: Time, due: Time) -> Option<MaskSet> {
 }
 
 /// The least that yields `want`, beside what the seat has for `free`. Its own samples take no room of their own.
-fn cheapest(want: Mask, free: MaskSet, seat: &Seat, now: Time, candidates: &[Mask], known: MaskSet) -> Option<MaskSet> {
+fn cheapest(
+    want: Mask,
+    free: MaskSet,
+    seat: &Seat,
+    now: Time,
+    candidates: &[Mask],
+    known: MaskSet,
+) -> Option<MaskSet> {
     let (own, one) = (MaskSet::from_iter(at(&seat.own, now)), |mask| MaskSet::from_iter([mask]));
     let without_room = [MaskSet::default()].into_iter().chain(own.iter().map(one)).chain([own]);
     let one_record = candidates.iter().map(|&it| one(it)).chain(candidates.iter().map(|&it| own.with([it])));

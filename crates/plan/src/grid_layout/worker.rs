@@ -10,13 +10,12 @@ use super::{
 };
 use crate::{
     Arrival, Holding, LastUse, Mask, RecordId, Share, Stream,
-    grid::{Band, Braids, Grid, Reader, Seat, Time, at, role_of},
+    grid::{Band, Braids, Reader, Seat, Time, at, role_of},
     xor::{Cast, MaskSet},
 };
 
 /// Adds band after band to one worker's share. A record may come to be listed twice.
 pub(super) struct ShareBuilder<'a> {
-    grid: &'a Grid,
     plan: &'a LegPlan,
     readers: &'a [Reader],
     held: &'a [RecordId],
@@ -35,8 +34,8 @@ struct Situation {
 }
 
 impl<'a> ShareBuilder<'a> {
-    pub fn new(grid: &'a Grid, plan: &'a LegPlan, stream: Stream, readers: &'a [Reader], held: &'a [RecordId]) -> Self {
-        Self { grid, plan, readers, held, turns: FxHashMap::default(), share: Share { stream, ..Share::NONE } }
+    pub fn new(plan: &'a LegPlan, stream: Stream, readers: &'a [Reader], held: &'a [RecordId]) -> Self {
+        Self { plan, readers, held, turns: FxHashMap::default(), share: Share { stream, ..Share::NONE } }
     }
 
     pub fn finish(self) -> Share {
@@ -49,7 +48,9 @@ impl<'a> ShareBuilder<'a> {
             self.hold_row(band, tick, row, 0);
         }
         match self.share.stream {
-            Stream::Step if self.plan.timetable.run(band, Blocks::Fill).is_none() => self.add_seats(band, clock),
+            Stream::Step if self.plan.timetable.run(band, Blocks::Fill).is_none() => {
+                self.add_seats(band, clock)
+            }
             Stream::Step | Stream::Fill => self.add_fill(band, clock),
             Stream::Everything | Stream::Rest | Stream::Owners | Stream::Exchange => {}
         }
@@ -71,7 +72,7 @@ impl<'a> ShareBuilder<'a> {
                         self.share.holdings.push(Holding::of(sample, Some(ahead.max(1))));
                     }
                     self.share.arrivals.extend(run.map(|run| {
-                        let (.., owner) = band.lot().locate(clock.tick, sample);
+                        let owner = band.lot().locate(clock.tick, sample).reader;
                         let block = u64::from(owner) * u64::from(rows) + u64::from(row);
                         Arrival::plain(timetable.segment_of(run, block), sample)
                     }));
@@ -120,7 +121,14 @@ impl<'a> ShareBuilder<'a> {
 }
 
 /// For a record that is made now: about how many ticks later it is last decoded with, if it ever is.
-fn ticks_to_last_use(band: Band, braids: &Braids, seat: &Seat, now: Time, tick: u64, mask: Mask) -> Option<u32> {
+fn ticks_to_last_use(
+    band: Band,
+    braids: &Braids,
+    seat: &Seat,
+    now: Time,
+    tick: u64,
+    mask: Mask,
+) -> Option<u32> {
     let Some(&(due, _)) = seat.wants.iter().find(|&&(due, want)| want == mask && due >= now) else {
         return seat.hears.iter().find(|&&(time, _)| time > now).map(|&(time, _)| (time - now) as u32);
     };

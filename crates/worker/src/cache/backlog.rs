@@ -99,7 +99,7 @@ impl Backlog {
             && let Some(block) = self.waiting.pop_front()
         {
             bytes += block.memory_bytes();
-blocks.push(contents.to_decode(block));
+            blocks.push(contents.to_decode(block));
         }
         self.waiting_bytes -= bytes;
         self.decode_at.take_if(|_| self.waiting.is_empty());

@@ -1,11 +1,13 @@
 //! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
 //! of what is held goes through here, so the two always agree.
 
-use reshuffle_plan::{Label, MAX_BRAID_SAMPLES, Mask, Budget, DiskPlan, RecordId, RecordLabel, Share, SizeProfile};
+use reshuffle_plan::{
+    Budget, DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, Share, SizeProfile,
+};
 use reshuffle_store::{Round, Store};
 use smallvec::SmallVec;
 
-use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, GroupToDecode, DecodedBlock, Piece};
+use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
 
 pub struct Contents {
     pub store: Store,
@@ -82,8 +84,11 @@ impl Contents {
         if is_braid && self.plan.has_fixed_packets() {
             return BlockToDecode::Braid(self.braid_to_decode(block));
         }
-        let wants = labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(self.wants(it.sample.into())));
-        let read = |it: &Label| self.store.begin_read(it.sample.into(), it.size).filter(|_| !self.plan.is_forgone(it.sample));
+        let wants =
+            labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(self.wants(it.sample.into())));
+        let read = |it: &Label| {
+            self.store.begin_read(it.sample.into(), it.size).filter(|_| !self.plan.is_forgone(it.sample))
+        };
         let side_information = labels.iter().map(read).collect();
         BlockToDecode::Group(GroupToDecode { block, wants, side_information })
     }
@@ -161,8 +166,8 @@ impl Contents {
                     }
                     self.plan.join_cohort(label.record);
                 }
-self.store.add_part_hash(label.record, hash);
-self.store.put_part(&label, offset, bytes).is_ok()
+                self.store.add_part_hash(label.record, hash);
+                self.store.put_part(&label, offset, bytes).is_ok()
             }
             Piece::Undecodable(_) | Piece::WrongHash(_) => false,
         }

@@ -215,8 +215,8 @@ impl SampleCache {
     /// Nothing more will come from the stream, so what the slice lacks must be fetched.
     pub fn end_stream(&mut self) {
         self.contents.plan.end_stream();
-// No sender can be asked for the rest of an XOR.
-self.contents.lose(&Vec::from_iter(self.store().drafts().filter(|draft| draft.is_xor())));
+        // No sender can be asked for the rest of an XOR.
+        self.contents.lose(&Vec::from_iter(self.store().drafts().filter(|draft| draft.is_xor())));
         self.contents.note_shortage();
     }
 

@@ -288,7 +288,7 @@ impl Reservation {
         let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let may_fill_up = capacity < contents.sizes.all_bytes() || contents.plan.has_xors();
-let capacity = if may_fill_up { capacity } else { u64::MAX };
+        let capacity = if may_fill_up { capacity } else { u64::MAX };
         let limit = contents.plan.limit();
         contents.plan.set_capacity(capacity);
         contents.changes += u64::from(contents.plan.limit() != limit);

@@ -55,7 +55,8 @@ impl BraidToDecode {
         let header = &self.block.header;
         let cast = Cast(std::array::from_fn(|at| header.labels.get(at).map(|label| label.sample)));
         let mut terms = SmallVec::from_slice(&header.packets);
-        self.side_information.retain(|(record, _)| cast.mask_of(*record).map(|mask| terms.push(mask)).is_some());
+        self.side_information
+            .retain(|(record, _)| cast.mask_of(*record).map(|mask| terms.push(mask)).is_some());
         let mut end = 0;
         let recipe = |&record: &RecordId| {
             let mask = cast.mask_of(record)?;
@@ -85,7 +86,8 @@ impl BraidToDecode {
                 _ if takers.peek().is_none() => continue,
                 Some(packet) => &bytes.as_slice()[*payload_start..][packet.clone()],
                 None => {
-                    let ((record, read), span) = (&self.side_information[term - packets.len()], header.span_of_xor(mask));
+                    let ((record, read), span) =
+                        (&self.side_information[term - packets.len()], header.span_of_xor(mask));
                     let (offset, length) = (span.start, length(span));
                     scratch.resize(length.max(scratch.len()), 0);
                     used.push(*record);

@@ -35,7 +35,11 @@ pub enum BlockBytes {
 }
 
 impl BlockBytes {
- pub(super) fn give_back(self, buffers: &Pool) { if let Self::Own(bytes) = self { drop(buffers.share(bytes)); } }
+    pub(super) fn give_back(self, buffers: &Pool) {
+        if let Self::Own(bytes) = self {
+            drop(buffers.share(bytes));
+        }
+    }
 
     pub fn as_slice(&self) -> &[u8] {
         match self {
@@ -45,7 +49,10 @@ impl BlockBytes {
     }
 }
 
-pub enum BlockToDecode { Group(GroupToDecode), Braid(BraidToDecode) }
+pub enum BlockToDecode {
+    Group(GroupToDecode),
+    Braid(BraidToDecode),
+}
 
 /// A block that yields only samples, and needs only samples.
 pub struct GroupToDecode {
@@ -85,8 +92,8 @@ pub enum Piece {
         label: RecordLabel,
         offset: u64,
         bytes: Bytes,
- /// Only an XOR's stripes are hashed as they come.
- hash: PartHash,
+        /// Only an XOR's stripes are hashed as they come.
+        hash: PartHash,
     },
     /// The side information for it is not there.
     Undecodable(RecordLabel),
@@ -98,7 +105,12 @@ impl Piece {
     pub(super) fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
         let label = header.labels[index].clone();
         if header.stripes() > 1 {
-            return Self::Stripe { label: label.into(), offset: header.span(index).start, bytes, hash: PartHash::default() };
+            return Self::Stripe {
+                label: label.into(),
+                offset: header.span(index).start,
+                bytes,
+                hash: PartHash::default(),
+            };
         }
         Verified::check(label, bytes)
             .map_or_else(|| Self::WrongHash(header.labels[index].clone().into()), Self::Whole)
@@ -125,7 +137,7 @@ impl ArrivedBlock {
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        let longest = self.blocks.iter().map(|it| it.block.bytes.as_slice().len()).max().unwrap_or(0);
+        let longest = self.blocks.iter().map(|it| it.arrived().bytes.as_slice().len()).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest);
         let blocks =
             self.blocks.into_iter().map(|block| block.decode(disk, &mut scratch, &self.buffers)).collect();
@@ -135,8 +147,17 @@ impl DecodeTask {
 }
 
 impl BlockToDecode {
+    fn arrived(&self) -> &ArrivedBlock {
+        match self {
+            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => block,
+        }
+    }
+
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
-        match self { Self::Group(group) => group.decode(disk, scratch, buffers), Self::Braid(braid) => braid.decode(disk, scratch, buffers) }
+        match self {
+            Self::Group(group) => group.decode(disk, scratch, buffers),
+            Self::Braid(braid) => braid.decode(disk, scratch, buffers),
+        }
     }
 }
 

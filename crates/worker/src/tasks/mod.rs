@@ -20,7 +20,9 @@ mod watchdog;
 
 pub use self::{
     braid::BraidToDecode,
-    decode::{GroupToDecode, ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    decode::{
+        ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
+    },
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },

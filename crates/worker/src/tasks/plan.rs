@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_node::Memory;
-use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
+use reshuffle_plan::{
+    Budget, DiskLimit, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId, Share,
+    Stream, WorkerIx,
+};
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
 
@@ -15,6 +18,7 @@ pub struct Target {
     pub readable: Option<Release>,
     pub members: Membership,
     pub goal: Option<(Portion, Stream)>,
+    pub leg: Leg,
     /// The goal is the release, which was made early.
     pub is_filling: bool,
     /// The release that an exchange copies from: the last, or while that is filling, the one before. A worker that
@@ -25,8 +29,8 @@ pub struct Target {
 /// What makes the next plan quick.
 #[derive(Default)]
 pub struct Planner {
-    /// The scheme of the last membership that was planned for. It remembers where it was.
-    scheme: Option<(Membership, Box<dyn Scheme>)>,
+    /// The layout of the last membership that was planned for. It remembers where it was.
+    layout: Option<(Membership, Box<dyn Layout>)>,
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
     rest: Option<(Portion, Membership, SlicePlan)>,
 }
@@ -35,6 +39,9 @@ pub struct PlanTask {
     pub spec: JobSpec,
     pub worker: String,
     pub memory: Memory,
+    pub disk: DiskLimit,
+    /// What the disk has, sorted, if the job has readers. It may change before the plan is made, which costs only fetches.
+    pub held: Vec<RecordId>,
     pub target: Target,
     pub planner: Planner,
     /// This worker's slice of the readable release, if that has been worked out before.
@@ -51,6 +58,7 @@ pub struct EpochPlan {
     pub released: Option<SlicePlan>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
+    pub budget: Budget,
     /// The samples of the coming slice that are not in the released one. If it is the released one, all of
     /// them, in training order.
     pub newcomers: Vec<SampleId>,
@@ -108,6 +116,7 @@ impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let mut share = self.share();
+        let budget = self.budget();
         let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
         let newcomers = if self.target.is_filling {
             ours
@@ -116,7 +125,7 @@ impl PlanTask {
             share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
         };
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
-        let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
+        let plan = EpochPlan { released, share, budget, newcomers, exchange, validation: self.validation() };
         PlanOutcome { planner: self.planner, plan }
     }
 
@@ -145,16 +154,20 @@ impl PlanTask {
         else {
             return None;
         };
-        let scheme = self.planner.scheme_for(&self.spec, &release.members);
+        let layout = self.planner.layout_for(&self.spec, &release.members);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        let owners = scheme.owners(release.epoch, newcomers);
+        let owners = layout.keepers(release.epoch, Leg::END, newcomers);
         for (position, (&sample, owner)) in newcomers.iter().zip(owners).enumerate() {
+            let Some(owner) = owner else { continue };
             let round = if *is_filling { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
             by_owner.entry((round, owner)).or_default().push(sample);
         }
         if let Some(us) = release.members.index_of(&self.worker) {
             by_owner.retain(|&(_, owner), _| owner != us);
-            share.owed = scheme.slice(release.epoch, us);
+            share.owed = layout
+                .share(Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() }, us, &[])
+                .slice()
+                .collect();
         }
         let source = |((round, owner), samples): ((_, u32), _)| {
             let name = release.members.names()[owner as usize].clone();
@@ -174,8 +187,7 @@ impl PlanTask {
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
         self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
-            let scheme = self.planner.scheme_for(&self.spec, members);
-            let samples = reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into();
+            let samples = self.planner.layout_for(&self.spec, members).slice(*epoch, worker).into();
             Some(SlicePlan { samples, rest: None })
         })
     }
@@ -192,8 +204,16 @@ impl PlanTask {
         if let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker) {
             return Ok(Share::of_rest(*stream, &slice.samples));
         }
-        let scheme = self.planner.scheme_for(&self.spec, members);
-        Ok(Share::new(scheme, *stream, portion.epoch, worker, self.spec.sizes.samples()))
+        let route = Route { stream: *stream, epoch: portion.epoch, leg: self.target.leg };
+        Ok(self.planner.layout_for(&self.spec, members).share(route, worker, &self.held))
+    }
+
+    fn budget(&mut self) -> Budget {
+        let members = &self.target.members;
+        match members.index_of(&self.worker).filter(|_| self.spec.grid.is_some()) {
+            Some(worker) => self.planner.layout_for(&self.spec, members).budget(self.disk, worker),
+            None => Budget::new(self.disk, &self.spec, members.count()),
+        }
     }
 
     fn check_memory(&self, members: &Membership, stream: Stream) -> Result<(), String> {
@@ -203,9 +223,9 @@ impl PlanTask {
 }
 
 impl Planner {
-    fn scheme_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Scheme {
-        self.scheme.take_if(|(built_for, _)| built_for != members);
-        &mut *self.scheme.get_or_insert_with(|| (members.clone(), reshuffle_plan::scheme(spec, members))).1
+    fn layout_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Layout {
+        self.layout.take_if(|(built_for, _)| built_for != members);
+        &mut *self.layout.get_or_insert_with(|| (members.clone(), reshuffle_plan::layout(spec, members))).1
     }
 
     /// Absent if the portion is a whole epoch.
@@ -220,7 +240,7 @@ impl Planner {
         self.rest.take_if(|(of, among, _)| (&*of, &*among) != (portion, members));
         let (.., slice) = self.rest.get_or_insert_with(|| {
             // Its tables may take half of the memory, and those of the epoch's first members are needed now.
-            self.scheme = None;
+            self.layout = None;
             let mut rest = Rest::new(spec, portion.epoch, &checkpoint, members);
             let header =
                 RestHeader { checkpoint, samples: rest.samples(), is_padding: rest.is_padding(worker) };
