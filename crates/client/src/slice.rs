@@ -9,7 +9,7 @@ use std::{
 };
 
 use once_cell::race::OnceBox;
-use reshuffle_plan::{Epoch, JobId, Membership};
+use reshuffle_plan::{Epoch, JobId, Membership, grid::StepTable};
 use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
 
 use crate::{
@@ -100,6 +100,11 @@ impl Slice {
     /// Present if the slice is part of the rest of an epoch.
     pub fn rest(&self) -> Option<&RestHeader> {
         self.header.rest.as_ref()
+    }
+
+    /// Present for the training slice of a job with readers.
+    pub fn steps(&self) -> Option<&StepTable> {
+        self.header.steps.as_ref()
     }
 
     pub fn lease(&self) -> Lease {

@@ -51,6 +51,7 @@ impl Machine {
             count: 1,
             corpus_samples: 2,
             rest: None,
+            steps: None,
             data_file: self.path("data"),
             lease_file: self.path("lease"),
         };

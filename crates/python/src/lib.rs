@@ -36,9 +36,12 @@ mod _native {
 #[pyclass(frozen, module = "reshuffle._native")]
 struct Worker(client::Worker);
 
-/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes, and
-/// their depths in the keys of training and validation samples)
-type Job = (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32));
+/// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes,
+/// their depths in the keys of training and validation samples, readers, most steps of an epoch)
+type Job = (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32), Option<u32>, Option<u64>);
+
+/// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader)
+type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32);
 
 #[pymethods]
 impl Worker {
@@ -61,6 +64,7 @@ impl Worker {
         let job = identity.job.map(|job| {
             let classes = job.classes.names.split_terminator('/').map(String::from).collect();
             let depths = (job.classes.depth, job.classes.validation_depth);
+            let (readers, most_steps) = job.readers.unzip();
             (
                 job.id.to_string(),
                 job.corpus_samples,
@@ -69,6 +73,8 @@ impl Worker {
                 job.has_slice,
                 classes,
                 depths,
+                readers,
+                most_steps,
             )
         });
         Ok((identity.name, job))
@@ -145,6 +151,12 @@ impl Slice {
     #[getter]
     fn rest(&self) -> Option<(String, u32, bool)> {
         self.0.rest().map(|rest| (rest.checkpoint.to_string(), rest.samples, rest.is_padding))
+    }
+
+    #[getter]
+    fn steps(&self) -> Option<Steps<'_>> {
+        let it = self.0.steps()?;
+        Some((it.job_readers, &it.readers, it.steps.start, it.steps.end, &it.holes, it.most_holes))
     }
 
     fn __len__(&self) -> usize {

@@ -8,7 +8,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use reshuffle_agreement::newtype;
-use reshuffle_plan::{Checkpoint, Classes, Epoch, JobId, Membership, Portion};
+use reshuffle_plan::{Checkpoint, Classes, Epoch, JobId, Membership, Portion, grid::StepTable};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -118,6 +118,8 @@ pub struct JobSummary {
     pub has_slice: bool,
     /// As in the job's spec.
     pub classes: Classes,
+    /// If the job has readers: how many, and the most steps that an epoch has.
+    pub readers: Option<(u32, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,6 +144,8 @@ pub struct SliceHeader {
     /// The slices of a whole epoch hold `corpus_samples / members` samples, rounded either way.
     pub corpus_samples: u64,
     pub rest: Option<RestHeader>,
+    /// Present for the training slice of a job with readers.
+    pub steps: Option<StepTable>,
     #[serde(with = "path_bytes")]
     pub data_file: PathBuf,
     #[serde(with = "path_bytes")]
@@ -186,7 +190,7 @@ impl SliceHeader {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestHeader {
     pub checkpoint: Checkpoint,
-    /// How many are left, over all members. They are divided as evenly as a whole epoch's.
+    /// How many are left, over all members. They are divided as evenly as a whole epoch's. Holes count too.
     pub samples: u32,
     /// Too few were left to go round, so the slice is one sample that another member has too.
     pub is_padding: bool,

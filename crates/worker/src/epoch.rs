@@ -276,6 +276,11 @@ impl EpochState {
         self.released()?.rest.as_ref()
     }
 
+    /// Which step each of its samples has, if the job has readers.
+    pub fn released_steps(&self) -> Option<&reshuffle_plan::grid::StepTable> {
+        self.released()?.steps.as_deref()
+    }
+
     fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }

@@ -413,7 +413,8 @@ impl Worker {
 fn summary(state: &EpochState) -> JobSummary {
     let job = &state.job;
     JobSummary {
-        id: state.spec.id(),
+        id: state.spec.order_id(),
+        readers: state.spec.grid.as_ref().map(|grid| (grid.readers, grid.most_steps(&state.spec.sizes))),
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),
         members: job.roster.members.clone(),

@@ -142,6 +142,11 @@ impl Lot {
         Some(self.of_places.with_key(self.key.with(Purpose::Scatter as u64).with(draw)))
     }
 
+    pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
+        let (ranks, scatter) = (0..self.content.holes(self.readers), self.scatter(tick));
+        ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))))
+    }
+
     /// How many rows of the endless list have been read when a round of the epoch begins.
     fn rows_before(&self, epoch: Epoch, round: u32, rounds: u32) -> u128 {
         let Some(epochs) = epoch.checked_sub(self.content.first_epoch).map(u128::from) else { return 0 };

@@ -7,7 +7,7 @@
 //! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
 //! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
 //! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
-//! | step | the next sample of every reader | `order` |
+//! | step | the next sample of every reader | `order`, `table` |
 
 mod band;
 mod choice;
@@ -17,6 +17,7 @@ mod order;
 mod seat;
 mod shape;
 mod spec;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,7 @@ pub use self::{
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},
+    table::StepTable,
 };
 use crate::{Epoch, JobSpec, RandomKey, SampleId, SchemeKind, SizeProfile};
 

@@ -107,6 +107,16 @@ impl GridSpec {
         if workers <= readers { Ok(()) } else { Err(GridError::TooManyWorkers { readers, workers }) }
     }
 
+    /// No epoch has more steps. One has fewer, by up to one for each lot, if a weight is not whole.
+    pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
+        let steps = |weight: Weight, lot: Range<SampleId>| {
+            let rows = (lot.end - lot.start).div_ceil(self.readers.into());
+            (rows * u64::from(weight.0)).div_ceil(Weight::ONE.0.into())
+        };
+        let sources = self.sources_of(sizes).into_iter();
+        sources.flat_map(|(it, ids)| cut_into_lots(ids).map(move |lot| steps(it.weight, lot))).sum()
+    }
+
     /// Each source with its ids. There is at least one.
     pub fn sources_of(&self, sizes: &SizeProfile) -> Vec<(Source, Range<SampleId>)> {
         let whole =

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Membership, MembershipError};
+use crate::{Epoch, JobSpec, Membership, MembershipError, grid::Step};
 
 /// Every worker saves a checkpoint in its copy of the job record, and goes through all of its stages to plan.
 const MAX_STAGES: usize = 1000;
@@ -22,6 +22,20 @@ impl Portion {
     pub fn id(&self) -> PortionId {
         (self.epoch, self.checkpoint.as_ref().map(Checkpoint::id))
     }
+
+    /// Where it begins, in a job with readers.
+    pub fn first_step(&self) -> Step {
+        self.checkpoint.as_ref().and_then(Checkpoint::step).unwrap_or(0)
+    }
+
+    /// Fails if its checkpoint is of the other kind than the job has.
+    pub fn check_kind(&self, spec: &JobSpec) -> Result<(), CheckpointError> {
+        match (self.checkpoint.as_ref().map(Checkpoint::step), &spec.grid) {
+            (Some(Some(_)), None) => Err(CheckpointError::NoReaders),
+            (Some(None), Some(_)) => Err(CheckpointError::HasReaders),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Stands for a portion where many are compared.
@@ -36,6 +50,7 @@ impl From<Epoch> for Portion {
 impl fmt::Display for Portion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.checkpoint {
+            Some(_) if self.first_step() > 0 => write!(f, "epoch {} from step {}", self.epoch, self.first_step()),
             Some(checkpoint) => write!(f, "the rest of epoch {} (checkpoint {})", self.epoch, checkpoint.id),
             None => write!(f, "epoch {}", self.epoch),
         }
@@ -48,6 +63,8 @@ impl fmt::Display for Portion {
 /// Its text is `w0,w1,w2:500/w2:120` if three workers trained on 500 samples each, and then two of them on 120 more.
 /// A stage names the workers that came or went, and has one count for all its members or else one for each.
 /// A last `/pad` asks that no member be left without a sample while any remains.
+///
+/// A job with readers needs no stages. Its checkpoint is the number of steps taken, such as `120`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Checkpoint {
@@ -67,6 +84,10 @@ pub enum CheckpointError {
     Counts { counts: usize, members: u32 },
     #[error("an epoch can be divided anew only {MAX_STAGES} times; redo it, or go on to the next")]
     TooManyStages,
+    #[error("only a job with --readers has steps; resume this one from a reshuffle.checkpoint()")]
+    NoReaders,
+    #[error("a job with readers resumes at a step; give from_step= in place of checkpoint=")]
+    HasReaders,
     #[error(transparent)]
     Members(#[from] MembershipError),
 }
@@ -80,6 +101,9 @@ impl Checkpoint {
         trained: &[u32],
         pads: bool,
     ) -> Result<Self, CheckpointError> {
+        if earlier.is_some_and(|earlier| earlier.step().is_some()) {
+            return Err(CheckpointError::HasReaders);
+        }
         let trained = for_each_member(trained.to_vec(), members)?;
         let before = earlier.and_then(|earlier| earlier.stages().last());
         let before = BTreeSet::from_iter(before.iter().flat_map(|(members, _)| members.names()));
@@ -92,6 +116,22 @@ impl Checkpoint {
         format!("{prefix}{changed}:{counts}{}", if pads { PADS } else { "" }).parse()
     }
 
+    /// Absent for step 0, from which the whole epoch is left.
+    pub fn at_step(step: Step) -> Option<Self> {
+        (step > 0).then(|| Self::of_text(&step.to_string()))
+    }
+
+    fn of_text(text: &str) -> Self {
+        let mut id = [0; 8];
+        blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut id);
+        Self { id: CheckpointId(u64::from_le_bytes(id)), text: text.into() }
+    }
+
+    /// Present if it is of a job with readers.
+    pub fn step(&self) -> Option<Step> {
+        self.text.parse().ok()
+    }
+
     pub fn id(&self) -> CheckpointId {
         self.id
     }
@@ -100,7 +140,7 @@ impl Checkpoint {
         self.text.len()
     }
 
-    /// Those with whom the epoch began.
+    /// Those with whom the epoch began. This and [`Self::stages`] are not for a [step](Self::step).
     pub fn first_members(&self) -> Membership {
         self.stages().next().expect("any text has a first stage").0
     }
@@ -163,6 +203,9 @@ impl FromStr for Checkpoint {
     type Err = CheckpointError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if let Some(step) = text.parse().ok().and_then(Self::at_step) {
+            return Ok(step);
+        }
         if without_padding(text).split('/').count() > MAX_STAGES {
             return Err(CheckpointError::TooManyStages);
         }
@@ -170,9 +213,7 @@ impl FromStr for Checkpoint {
         for stage in without_padding(text).split('/') {
             parse_stage(stage, &mut names)?;
         }
-        let mut id = [0; 8];
-        blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut id);
-        Ok(Self { id: CheckpointId(u64::from_le_bytes(id)), text: text.into() })
+        Ok(Self::of_text(text))
     }
 }
 

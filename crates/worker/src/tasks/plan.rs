@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use reshuffle_node::Memory;
 use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
+use reshuffle_plan::grid::{Dealing, Grid, StepTable};
 use twox_hash::XxHash3_64;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
@@ -102,6 +103,18 @@ pub struct SlicePlan {
     pub samples: Arc<[SampleId]>,
     /// Present if the slice is part of the rest of an epoch.
     pub rest: Option<RestHeader>,
+    /// Present if the job has readers.
+    pub steps: Option<Arc<StepTable>>,
+}
+
+impl SlicePlan {
+    fn of_readers(spec: &JobSpec, portion: &Portion, members: &Membership, worker: WorkerIx) -> Self {
+        let dealing = Dealing::new(spec, members);
+        let (samples, table) = Grid::new(spec).slice(portion.epoch, dealing.readers(worker), portion.first_step());
+        let left = table.job_readers.saturating_mul(table.steps.len() as u32);
+        let rest = |checkpoint| RestHeader { checkpoint, samples: left, is_padding: false };
+        Self { samples: samples.into(), rest: portion.checkpoint.clone().map(rest), steps: Some(table.into()) }
+    }
 }
 
 impl PlanTask {
@@ -173,10 +186,13 @@ impl PlanTask {
         let release @ Release { epoch, members, .. } = self.target.readable.as_ref()?;
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
+        if self.spec.grid.is_some() && release.checkpoint.is_none() {
+            return Some(SlicePlan::of_readers(&self.spec, &release.portion(), members, worker));
+        }
         self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
             let scheme = self.planner.scheme_for(&self.spec, members);
             let samples = reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into();
-            Some(SlicePlan { samples, rest: None })
+            Some(SlicePlan { samples, rest: None, steps: None })
         })
     }
 
@@ -216,9 +232,12 @@ impl Planner {
         members: &Membership,
         worker: WorkerIx,
     ) -> Option<SlicePlan> {
-        let checkpoint = portion.checkpoint.clone()?;
+        let checkpoint = portion.checkpoint.clone().filter(|_| portion.check_kind(spec).is_ok())?;
         self.rest.take_if(|(of, among, _)| (&*of, &*among) != (portion, members));
         let (.., slice) = self.rest.get_or_insert_with(|| {
+            if spec.grid.is_some() {
+                return (portion.clone(), members.clone(), SlicePlan::of_readers(spec, portion, members, worker));
+            }
             // Its tables may take half of the memory, and those of the epoch's first members are needed now.
             self.scheme = None;
             let mut rest = Rest::new(spec, portion.epoch, &checkpoint, members);

@@ -34,6 +34,9 @@ impl TrainerSessions {
                     if self.is_removed(state) {
                         return refuse(Refusal::Removed(self.name.clone()));
                     }
+                    if let Err(error) = ask.portion.check_kind(&state.spec) {
+                        return refuse(Refusal::Invalid(error.to_string()));
+                    }
                     // It came for the slice that the trainers were leaving, and must not make them go back to it.
                     let is_too_late = !ask.is_met(state) && !self.barrier.has_waiter(link);
                     return refuse(Refusal::Expired).filter(|_| is_too_late);
@@ -90,7 +93,7 @@ impl TrainerSessions {
     fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {
         SliceHeader {
             lease,
-            job: state.spec.id(),
+            job: state.spec.order_id(),
             serial: release.serial,
             epoch: release.epoch,
             members: release.members.clone(),
@@ -98,6 +101,7 @@ impl TrainerSessions {
             count: count as u32,
             corpus_samples: state.spec.sizes.samples(),
             rest: state.released_rest().cloned(),
+            steps: state.released_steps().cloned(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         }

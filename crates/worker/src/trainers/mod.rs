@@ -149,6 +149,10 @@ impl TrainerSessions {
                 out.send(link, &Response::Refused(Refusal::Invalid(line)));
                 return;
             }
+            if let Some(Err(error)) = state.map(|state| ask.portion.check_kind(&state.spec)) {
+                out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
+                return;
+            }
             let made_at = now.saturating_sub((self.age_of)(*made_at));
             if state.is_some_and(|state| ask.is_met(state)) {
                 self.barrier.take_back(*rank, link);
@@ -407,12 +411,13 @@ impl TrainerSessions {
 
     fn settle_asks(&mut self, now: Time, state: &EpochState) {
         let is_removed = self.is_removed(state);
-        self.barrier.withdraw(|ask| is_removed || ask.is_met(state));
+        let is_refused = |ask: &Ask| is_removed || ask.portion.check_kind(&state.spec).is_err();
+        self.barrier.withdraw(|ask| is_refused(ask) || ask.is_met(state));
         for (&link, Waiter { request, .. }) in &self.waiters {
             let (Request::Epoch { rank, .. }, Some(ask)) = (request, Ask::of(request)) else { continue };
             if ask.is_met(state) {
                 self.barrier.take_back(*rank, link);
-            } else if !is_removed {
+            } else if !is_refused(&ask) {
                 // It may have been waiting for the slice before this one, which now takes a release of its own.
                 self.barrier.renew(*rank, ask, link, now);
             }

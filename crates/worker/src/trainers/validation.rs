@@ -183,6 +183,7 @@ impl ValidationSessions {
             count: part.samples.len() as u32,
             corpus_samples: state.spec.sizes.validation_ids().count() as u64,
             rest: None,
+            steps: None,
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),
         };

@@ -1,0 +1,61 @@
+//! A worker's slice as trainers see it: a table with a line for each step and a column for each of its readers.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Grid, Reader, Step};
+use crate::{Epoch, SampleId};
+
+/// Says which step and reader each position of a slice has. The slice is the table line by line, without its holes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepTable {
+    pub job_readers: u32,
+    /// The worker's, in rising order.
+    pub readers: Vec<Reader>,
+    /// Those that the slice covers. They end with the epoch.
+    pub steps: Range<Step>,
+    /// In rising order, as `step * readers.len() + column`. Those before `steps` are listed too.
+    pub holes: Vec<u64>,
+    /// The most that any reader of the job has in the epoch.
+    pub most_holes: u32,
+}
+
+impl Grid {
+    /// What these readers train on from a step to the epoch's end.
+    pub fn slice(&self, epoch: Epoch, readers: &[Reader], from_step: Step) -> (Vec<SampleId>, StepTable) {
+        let (order, mut samples, mut holes) = (self.order(epoch), Vec::new(), Vec::new());
+        let cells = (0..order.steps()).flat_map(|step| readers.iter().map(move |&reader| (step, reader)));
+        for (cell, (step, reader)) in (0..).zip(cells) {
+            match order.draw(reader, step) {
+                None => holes.push(cell),
+                Some(drawn) if step >= from_step => samples.push(drawn.sample),
+                Some(_) => {}
+            }
+        }
+        let (steps, most_holes) = (from_step.min(order.steps())..order.steps(), self.most_holes(epoch));
+        (samples, StepTable { job_readers: self.readers, readers: readers.into(), steps, holes, most_holes })
+    }
+
+    /// Its cost goes by the holes, and not by the corpus.
+    fn most_holes(&self, epoch: Epoch) -> u32 {
+        let (mut read, mut holes) = (FxHashMap::<_, Range<u32>>::default(), vec![0; self.readers as usize]);
+        for stretch in self.stretches(epoch) {
+            // A band's stretches of one tick follow each other with no gap.
+            read.entry((stretch.band, stretch.tick)).or_insert(stretch.rows.clone()).end = stretch.rows.end;
+        }
+        for lot in &self.lots {
+            for (pass, _) in lot.read_in(epoch, 1).concat() {
+                for place in lot.holes(pass.tick) {
+                    let band = lot.band_with(place.0 / self.readers);
+                    let row = (place.0 - band.places().start) % band.shape().rows();
+                    if read.get(&(band.index(), pass.tick)).is_some_and(|rows| rows.contains(&row)) {
+                        holes[band.reader_at(pass.tick, place) as usize] += 1;
+                    }
+                }
+            }
+        }
+        holes.into_iter().max().unwrap_or(0)
+    }
+}
