@@ -93,6 +93,11 @@ def checkpoint(
     return f"{stages}@{job}" if job else stages
 
 
+def at_step(step: int) -> str | None:
+    """The checkpoint of a job with readers after so many steps. None stands for the whole epoch."""
+    return str(min(step, MAX_COUNT)) if step else None
+
+
 def split(text: str | None) -> tuple[str | None, str | None]:
     """What a worker is told of a checkpoint, and its job if it names one. None of 0.1.0 does."""
     if not isinstance(text, str):

@@ -64,7 +64,7 @@ class TrainerLoader(FrameworkLoader):
         self._has_same_batches = False  # as the run that it goes on from
         # Behind a stage that drops or merges batches, Lightning's counts do not follow from the position.
         self._count_at_commit: int | None = 0
-        self._count_at_end = len(self)
+        self._count_at_end = self._length_known = len(self)
         # The state, while gradients wait from an epoch whose rest was given up.
         self._stranded: Saved | None = None
         # Lightning tells a loader's sampler of each epoch, and not the loader.
@@ -172,7 +172,7 @@ class TrainerLoader(FrameworkLoader):
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
         return (
-            int(most) if most < len(self) and not (self._other_length() or self._ranks_may_differ()) else None
+            int(most) if most < self._length_known and not (self._other_length() or self._ranks_may_differ()) else None
         )
 
     def _lengths_given(self) -> list[int | None]:
@@ -240,12 +240,22 @@ class TrainerLoader(FrameworkLoader):
         """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
         if epoch != self._course.epoch:
             self.set_epoch(epoch)
-        if rest := self.next_pass_length():
+        rest = self.next_pass_length()
+        self._pass_on_length()
+        if rest:
             return rest
         # Give a peek the next epoch's batches.
         self.load_state_dict(Saved(Position.edge(self._job, epoch, is_over=True)).as_dict())
         self.next_pass_length()
         return 0
+
+    def _pass_on_length(self) -> None:
+        """Lightning asks for the length once, but epochs of a job with readers may differ."""
+        trainer, known, self._length_known = self.trainer, self._length_known, len(self)
+        if trainer.fit_loop.max_batches == known:
+            trainer.fit_loop.max_batches = len(self)
+        if trainer.val_check_batch == known:
+            trainer.val_check_batch = len(self)
 
     def _hear_of_epoch(self, epoch: int) -> None:
         self._start_epoch(epoch)

@@ -9,6 +9,8 @@ from typing import Any, SupportsIndex, TypeVar, overload
 
 from reshuffle import _native
 from reshuffle._checkpoint import remember_job
+from reshuffle._step_table import StepTable
+from reshuffle.errors import Error
 
 T = TypeVar("T")
 
@@ -86,6 +88,15 @@ class Sizes(_LazyList[int]):
         return self._native.size(position)
 
 
+class Steps(_LazyList[int]):
+    def __init__(self, native: _native.Slice, table: StepTable) -> None:
+        super().__init__(native)
+        self._table = table
+
+    def _fetch(self, position: int) -> int:
+        return self._table.place(position)[0]
+
+
 class Samples(_LazySequence[bytes]):
     """Some of a worker's samples, in order. `part[i]` is a sample's bytes, checked against its hash."""
 
@@ -143,8 +154,19 @@ class Slice(Samples):
 
     @property
     def job(self) -> str:
-        """The job's id, which follows from its corpus, seed, scheme and spare."""
+        """The job's id, which follows from its corpus, seed, scheme, spare, readers and their order."""
         return self._native.job
+
+    @property
+    def steps(self) -> Sequence[int]:
+        """In a job with readers, the step that each sample belongs to. It is the same on any machines."""
+        if self._table is None:
+            raise Error("only a job with readers has steps; start one with --readers")
+        return Steps(self._native, self._table)
+
+    @cached_property
+    def _table(self) -> StepTable | None:
+        return StepTable(*fields) if (fields := self._native.steps) else None
 
     @property
     def corpus_samples(self) -> int:

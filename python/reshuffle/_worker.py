@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._checkpoint import check_workers_job, remember_worker, split
+from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
@@ -34,6 +34,10 @@ class Job:
     """The top folders of a corpus of plain files, sorted as torchvision's ImageFolder sorts them."""
     class_depths: tuple[int, int]
     """How many folders come before the class's in a training sample's key, and in a validation sample's."""
+    readers: int | None = None
+    """The job's `--readers`."""
+    most_steps: int | None = None
+    """With readers, the steps of an epoch. Some have a few less, if a source's weight is not whole."""
 
 
 class Worker:
@@ -57,6 +61,7 @@ class Worker:
         *,
         members: Iterable[str] | None = None,
         checkpoint: str | None = None,
+        from_step: int | None = None,
         # With a pass of 60 s over relays, all trainers had 64 samples after 5.54 s in place of 63.8, for
         # 0.03% more bytes (docs/benchmarks.md). Off, since the slice is then not whole when this returns, and
         # reads wait for the link. Turn it on, in every trainer, if the wait for a first epoch or a jump
@@ -77,6 +82,8 @@ class Worker:
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
                 among the members. Every one of them must ask the same. Another job's raises `StateMismatch`.
+            from_step: Takes the place of `checkpoint` in a job with readers: asks only for the steps from
+                this one on. It means nothing under another `--order-seed` or `--epoch-offset`.
             early_start: Returns once every member has asked, if this is a first epoch or a jump and
                 all of them ask for an early start. The slice then arrives in order, and reading a sample
                 or its key waits for that sample.
@@ -91,6 +98,10 @@ class Worker:
         first_position = operator.index(first_position)
         if not 0 <= first_position <= MAX_POSITION:
             raise ValueError(f"no slice has a position {first_position}")
+        if from_step is not None:
+            if checkpoint is not None or (step := operator.index(from_step)) < 0:
+                raise ValueError("from_step counts steps from 0, and takes the place of checkpoint")
+            checkpoint = at_step(step)
         if isinstance(members, str):
             raise TypeError(f"members is a list of worker names, such as [{members!r}]")
         started, display, hint = time.monotonic(), ProgressDisplay(), StallHint(self.socket)

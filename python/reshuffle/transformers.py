@@ -200,8 +200,17 @@ class Trainer(transformers.Trainer):
 
     def _run_epoch(self, model: Any, epoch: int, train_dataloader: Any, *args: Any, **options: Any) -> Any:
         if self._steps:
-            train_dataloader = self._steps.begin_epoch(epoch, train_dataloader)
+            given, train_dataloader = train_dataloader, self._steps.begin_epoch(epoch, train_dataloader)
+            if self._steps.loader.dataset.part._table and has_length(given):
+                self._follow_length(len(given), options)
         return super()._run_epoch(model, epoch, train_dataloader, *args, **options)  # type: ignore[no-untyped-call]
+
+    def _follow_length(self, batches: int, options: dict[str, Any]) -> None:
+        """The stock Trainer asks for the length once, but epochs of a job with readers may differ."""
+        steps = math.ceil(batches / self.args.gradient_accumulation_steps)
+        if self.args.max_steps <= 0:
+            self.state.max_steps += steps - options["num_update_steps_per_epoch"]
+        options.update(steps_in_epoch=batches, num_update_steps_per_epoch=steps)
 
     def get_train_dataloader(self) -> Any:
         # A second loader would take the dataset away from the one that is being trained on.

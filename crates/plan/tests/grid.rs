@@ -60,6 +60,22 @@ fn every_epoch_has_each_sample_once_and_knows_its_reader() {
 }
 
 #[test]
+fn a_step_table_lists_every_hole_and_the_most_of_any_reader() {
+    for (scheme, rounds) in [(SchemeKind::Grid, 1), (SchemeKind::Grid, 3), (SchemeKind::Uncoded, 2)] {
+        let sources = [(601, "0.3"), (5, "1"), (97, "2.5")];
+        let (grid, all) = (Grid::new(&JobSpec { scheme, ..job(24, rounds, 2.0, &sources) }), Vec::from_iter(0..24));
+        for epoch in 0..12 {
+            let (order, (samples, table)) = (grid.order(epoch), grid.slice(epoch, &all, 4));
+            assert!(order.slice(&all, 4).map(|it| it.sample).eq(samples));
+            let holes = (0..order.steps() * 24).filter(|cell| order.draw(cell % 24, cell / 24).is_none());
+            assert!(holes.map(u64::from).eq(table.holes.iter().copied()));
+            let of_reader = |reader| table.holes.iter().filter(|&cell| cell % 24 == reader).count() as u32;
+            assert_eq!((0..24).map(of_reader).max(), Some(grid.slice(epoch, &[7], 0).1.most_holes));
+        }
+    }
+}
+
+#[test]
 fn any_spare_buys_its_gain_within_its_disk() {
     let jobs = [(0.0, 1.0), (0.25, 2.53), (0.5, 2.98), (1.0, 4.24), (2.0, 6.92), (3.0, 9.29), (5.0, 13.1)];
     let short = [(240, 2.0, 6.8), (120, 2.0, 6.6), (30, 2.0, 5.3), (3, 2.0, 2.3), (250_000, 2.0, 6.96)];

@@ -2,11 +2,13 @@
 
 import copy
 import logging
+import operator
 import os
 import sys
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
@@ -16,6 +18,8 @@ from reshuffle import DividedTwice, EpochRepeated, Error, Progress, Slice, Worke
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._batch_sampler import GlobalBatchSampler
+from reshuffle.torch._by_steps import GlobalBatches, ListedPositions, equal_shares, in_parts
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
@@ -39,7 +43,8 @@ class Cursor(NamedTuple):
     """Names the slice; 0 before the first epoch."""
     start: int
     """How many of this rank's samples were trained on before a resume. It is beyond the last if other ranks
-    have gone on for longer, so that this rank's next state still serves for them."""
+    have gone on for longer, so that this rank's next state still serves for them. With a batch sampler it
+    counts the slice's steps."""
     generation: int
     """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
 
@@ -105,6 +110,10 @@ class Dataset(WorkerDataset[T]):
         self._checks = ReadChecks(is_on=check_reads)
         self._trainer_pid = os.getpid()
         self._slice: Slice | None = None
+        self._batches: GlobalBatches | None = None
+        # In a job with readers: the positions last worked out, and what they depend on.
+        self._listed: tuple[object, ListedPositions] | None = None
+        self._checked_for: object = None
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
         self._resumed_from: dict[str, Any] | None = None
@@ -166,7 +175,8 @@ class Dataset(WorkerDataset[T]):
         if self._elastic and ranks.by_worker:
             is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
             check_ranks_agree((epoch, checkpoint, state["start"] if state and is_common else 0), self._group)
-        ranks.check_equal(self._tail)
+        if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
+            ranks.check_equal(self._tail)
         worker = self._worker()
         watch = MembershipWatch(worker, ranks, is_named=members is not None)
 
@@ -188,12 +198,14 @@ class Dataset(WorkerDataset[T]):
         ranks.check_membership(epoch, part.members)
         if late:
             late.check_slice(part)
+        if saved and not state and part._table:
+            _state.check_no_hole_is_skipped(saved, part._table)
         _survivors.note_slice(self._socket, part)
 
         start = self._start_in(state, part)
         self._loader_resumes = None
         self._loaded_state, self._resumed_from = None, saved
-        self._report_tail(part)
+        self._report_tail(part, start)
         self._slice = part
         self._start_at(part, start)
         if suspicion and suspicion.is_confirmed(self._group):
@@ -219,6 +231,30 @@ class Dataset(WorkerDataset[T]):
     def _start_in(self, state: _state.State | None, part: Slice) -> int:
         self._may_differ = bool(state and _state.is_by_rank(state))
         return _state.start_in(state, self._division(part), self._rank_name(part.worker)) if state else 0
+
+    def batch_sampler(self, global_batch: int) -> GlobalBatchSampler:
+        """In a job with readers, a DataLoader's `batch_sampler`: this rank's part of each global batch.
+
+        The global batches are the same on any machines and ranks. The parts differ in size, so weigh the
+        loss by `global_batch`, as docs/readers.md shows. `tail` only decides about a last global batch that
+        is short. From now on, read the dataset only through this sampler.
+
+        Args:
+            global_batch: The samples of all ranks together. A multiple of the job's readers.
+        """
+        if not (readers := self._await_job().readers):
+            raise Error("batch_sampler() needs a job with readers; start one with --readers")
+        steps, beyond = divmod(operator.index(global_batch), readers)
+        if steps < 1 or beyond:
+            raise ValueError(f"global_batch must be a multiple of the {readers} readers, not {global_batch}")
+        batches, cursor = GlobalBatches(steps, self._tail), self._cursor.get()
+        if cursor.start and not self._batches:
+            raise Error("this epoch was resumed at a count of samples; call batch_sampler() before that")
+        if batches != self._batches:
+            self._batches = batches
+            if cursor.has_epoch:
+                self._start_at(*self._current())
+        return GlobalBatchSampler(self, global_batch, batches)
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
@@ -247,23 +283,23 @@ class Dataset(WorkerDataset[T]):
     @property
     def dropped_keys(self) -> list[str]:
         """The samples that this rank leaves out of this epoch."""
-        part = self.part
-        return [part.keys[position] for position in self._positions(part).dropped()]
+        part, start = self._current()
+        return [part.keys[position] for position in self._positions(part, start).dropped()]
 
     @property
     def repeated_keys(self) -> list[str]:
-        """The samples that this rank reads as padding, at the end of this epoch."""
-        part = self.part
-        return [part.keys[position] for position in self._positions(part).repeated()]
+        """The samples that this rank reads as padding in this epoch."""
+        part, start = self._current()
+        return [part.keys[position] for position in self._positions(part, start).repeated()]
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
         self._checks.check_length()
         self._measured_at = self._generation
-        if not self._cursor.get().has_epoch and self._tail != "uneven":
+        if not self._cursor.get().has_epoch and self._tail != "uneven" and not self._batches:
             return self._whole_length()
         part, start = self._current()
-        return max(0, len(self._positions(part)) - start)
+        return max(0, len(self._positions_to_read(part, start)) - start)
 
     def __getitem__(self, index: int) -> T:
         self._was_read_as_a_batch = False
@@ -302,7 +338,9 @@ class Dataset(WorkerDataset[T]):
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        division, length = self._division(part), len(self._positions(part))
+        division, length = self._division(part), len(self._positions(part, start))
+        if self._batches and part._table:
+            return self._state_by_steps(division, start, consumed, len(part._table.steps))
         if consumed is None:
             return _state.saved(division, start, 0 if self._is_unread(part, start) else None, length)
         if consumed:
@@ -313,6 +351,25 @@ class Dataset(WorkerDataset[T]):
         rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
         own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
         return _counts.state_of_group(division, own, self._group, alone=alone)
+
+    def _state_by_steps(
+        self, division: Division, start: int, consumed: int | None, steps: int
+    ) -> dict[str, Any]:
+        """A count of global batches holds for every rank, so none is asked."""
+        assert self._batches
+        if not consumed:
+            is_known = consumed == 0 or self._is_unread(self.part, start)
+            return _state.saved(division, start, 0 if is_known else None, steps)
+        ends = [0, *self._batch_ends()]
+        self._checks.check_resumable(consumed, ends[-1], self._generation)
+        if consumed >= ends[-1]:
+            return _state.saved(division, start, steps, steps)
+        if ends[batches := bisect_left(ends, consumed)] != consumed:
+            raise ValueError(
+                f"none of this rank's batches ends after {consumed} samples. They differ in size, so add up "
+                "their lengths, or let an EpochLoader count"
+            )
+        return _state.saved(division, start, batches * self._batches.steps, steps)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -328,7 +385,7 @@ class Dataset(WorkerDataset[T]):
         if not state or (part := self.part).epoch != state["epoch"]:
             return
         # A loader process must not ask for an epoch, so there another division can only raise.
-        may_ask = self._elastic and torch.utils.data.get_worker_info() is None
+        may_ask = (self._elastic or part._table) and torch.utils.data.get_worker_info() is None
         if may_ask and Division.saved_in(state) != self._division(part):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
@@ -337,7 +394,7 @@ class Dataset(WorkerDataset[T]):
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_slice": None, "_group": None, "_last_read": None}
+        return self.__dict__ | {"_slice": None, "_group": None, "_last_read": None, "_listed": None}
 
     @property
     def _generation(self) -> int:
@@ -349,14 +406,29 @@ class Dataset(WorkerDataset[T]):
             self._trainer_pid = os.getpid()
             self._cursor, self._checks = copy.deepcopy((self._cursor, self._checks))
 
-    def _whole_length(self) -> int:
-        """This rank's samples in an epoch that is not resumed. Not for "uneven"."""
-        job = self._await_job()
-        members = self._ranks.by_worker or job.members
+    def _whole_length(self, part: Slice | None = None) -> int:
+        """This rank's samples in an epoch that is not resumed, or with a batch sampler its steps.
+
+        Not for "uneven" without one. Epochs of a job with readers may differ, unless a slice names one.
+        """
+        members: Sized
+        readers: int | None
+        if part is not None and (table := part._table):
+            members, readers = part.members, table.job_readers
+            steps = table.steps.stop - table.most_holes * (self._tail == "drop" and not self._batches)
+            samples = steps * readers
+        else:
+            job = self._await_job()
+            members, readers, steps = self._ranks.by_worker or job.members, job.readers, job.most_steps or 0
+            samples = steps * readers if readers else job.corpus_samples
+        if self._batches:
+            return steps
+        if readers:
+            self._ranks.check_divide(self._tail, readers, len(members))
         per_worker = self._ranks.per_worker
         if self._lacks_ranks():
             per_worker = [max(dist.get_world_size() // len(members), 1)]
-        return samples_per_rank(self._tail, job.corpus_samples, len(members), per_worker)
+        return samples_per_rank(self._tail, samples, len(members), per_worker)
 
     def _take_asked_epoch(self) -> int | None:
         epoch, self._asked_epoch = self._asked_epoch, None
@@ -374,7 +446,8 @@ class Dataset(WorkerDataset[T]):
             self._is_beginning = False
         self._resumed_from = None
         part, start = self._current()
-        return _state.saved(self._division(part), start, 0, len(self._positions(part)))
+        counted = part._table.steps if self._batches and part._table else self._positions(part, start)
+        return _state.saved(self._division(part), start, 0, len(counted))
 
     def _rank_name(self, worker: str | None = None) -> str:
         """Names this rank by the samples that it gets, which its number in a process group does not fix."""
@@ -421,14 +494,14 @@ class Dataset(WorkerDataset[T]):
 
     def _start_at(self, part: Slice, start: int) -> None:
         self._cursor.set(Cursor(part.lease, start, self._generation + 1))
-        ranks, length = self._ranks, len(self._positions(part)) - start
+        ranks, length = self._ranks, len(self._positions(part, start)) - start
         counts = ranks.total(len(part.members)), ranks.local_ranks
         group = self._group, bool(ranks.by_worker)
         self._checks.start(
             Turn(self._generation, part.epoch, length, counts, *group, part.lease, ranks.local_rank)
         )
         if self._discards:
-            self._discards.add(part, self._positions(part).never_read_from(start))
+            self._discards.add(part, self._positions(part, start).never_read_from(start))
 
     def _current(self) -> tuple[Slice, int]:
         """This epoch's slice, and how many of the rank's samples a resume skips."""
@@ -440,8 +513,26 @@ class Dataset(WorkerDataset[T]):
             self._slice = Slice.reopen(self._socket, cursor.lease)
         return self._slice, cursor.start
 
-    def _positions(self, part: Slice) -> RankPositions:
-        ranks, length = self._ranks, None
+    def _batch_ends(self) -> list[int]:
+        own = self._positions(*self._current())
+        assert isinstance(own, ListedPositions)
+        return own.batch_ends
+
+    def _positions_to_read(self, part: Slice, start: int) -> RankPositions | ListedPositions:
+        """Checks only now, since a batch sampler may be made after `set_epoch`."""
+        if part._table and not self._batches and self._checked_for != (ranks := (part.lease, self._ranks)):
+            self._ranks.check_divide(self._tail, part._table.job_readers, len(part.members))
+            self._checked_for = ranks
+        return self._positions(part, start)
+
+    def _positions(self, part: Slice, start: int) -> RankPositions | ListedPositions:
+        ranks, length, batches = self._ranks, None, self._batches
+        if (table := part._table) and (batches or self._tail != "uneven"):
+            inputs, listed = (part.lease, start, ranks, batches), self._listed
+            if listed is None or listed[0] != inputs:
+                own = batches.positions(table, ranks, start) if batches else equal_shares(table, ranks, self._tail)
+                listed = self._listed = inputs, own
+            return listed[1]
         if self._tail != "uneven":
             length = samples_per_rank(self._tail, part.divided_samples, len(part.members), ranks.per_worker)
         return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
@@ -454,7 +545,7 @@ class Dataset(WorkerDataset[T]):
         place = part.epoch, part.checkpoint, start
         self._checks.check_one_epoch(fetch, place)
         self._last_read = place
-        own, keys = self._positions(part), part.keys
+        own, keys = self._positions_to_read(part, start), part.keys
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
         self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
@@ -466,7 +557,12 @@ class Dataset(WorkerDataset[T]):
         return items
 
     def _division(self, part: Slice) -> Division:
-        return Division.of(part, self._ranks.per_worker, self._tail)
+        return Division.of(part, *self._counted)
+
+    @property
+    def _counted(self) -> tuple[list[int], _state.Counted]:
+        """The ranks and the tail of a state. A count of steps depends on neither."""
+        return ([1], "steps") if self._batches else (self._ranks.per_worker, self._tail)
 
     def _resume_point(
         self, state: _state.State | None, epoch: int, members: list[str] | None
@@ -474,17 +570,18 @@ class Dataset(WorkerDataset[T]):
         """The checkpoint whose rest to ask for, if any; and the state, if it is of that very slice."""
         if not state:
             return None, None
-        if self._elastic:
-            job, ranks = self._await_job(), self._ranks.per_worker
-            here = Division(job.id, epoch, state["checkpoint"], members or job.members, ranks, self._tail)
+        job = self._job_in_time()
+        if self._elastic or job.readers:
+            among = members or sorted(self._ranks.by_worker or job.members)
+            here = Division(job.id, epoch, state["checkpoint"], among, *self._counted)
             if here != Division.saved_in(state):
-                return _state.checkpoint_for(state, here), None
+                return _state.checkpoint_for(state, here, job.readers), None
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
-    def _report_tail(self, part: Slice) -> None:
+    def _report_tail(self, part: Slice, start: int) -> None:
         """Logs what this rank drops or repeats."""
-        own = self._positions(part)
-        if len(own) and not len(part):
+        own = self._positions(part, start)
+        if len(own) and not (len(part) or part._table):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
         if dropped := len(own.dropped()):
             log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)

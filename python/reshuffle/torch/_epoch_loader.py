@@ -46,7 +46,7 @@ class EpochLoader:
     a collective call.
 
     Args:
-        loader: With a `batch_size`, and no sampler or `shuffle`.
+        loader: With a `batch_size` or the dataset's `batch_sampler`, and no other sampler or `shuffle`.
         dp_rank: This rank's data-parallel rank, under tensor or pipeline parallelism. Ranks with the same one
             get the same batches: one reads each batch, and broadcasts it.
     """
@@ -60,7 +60,7 @@ class EpochLoader:
 
     def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
         self._loader, self._reader = loader, SpanReader(loader, dp_rank)
-        self.dataset, self.batch_size = self._reader.dataset, self._reader.batch_size
+        self.dataset, self.batch_size = self._reader.dataset, loader.batch_size
         self.latest_tally: Tally | None = None
         job = self.dataset._await_job()
         self._job, self._rank = job.id, self.dataset._rank_name()
@@ -207,7 +207,10 @@ class EpochLoader:
             self._is_own, self._gathered = False, None
 
     def __len__(self) -> int:
-        """The batches in a whole epoch, also when a resume leaves fewer."""
+        """The batches in a whole epoch, also when a resume leaves fewer.
+
+        Epochs of a job with readers may differ in length. It is then that of the epoch last begun.
+        """
         tally, course = self.latest_tally, self._course
         if self._is_checked and tally and tally.is_open and not tally.attempts:
             # This is where `list(loader)` asks, which needs only a hint.
@@ -371,6 +374,7 @@ class EpochLoader:
     def _open_span(self, epoch: int) -> Span:
         start = self._course.start_of(epoch)
         span = self._reader.open(start, self._most_batches(), is_own=self._is_own)
+        self._lengths.whole = self._reader.epoch_batches
         if len(span) and not start.is_mid_epoch and (first := span.position_after(0)).is_mid_epoch:
             self._course.begin_at(first)
         return span

@@ -29,7 +29,7 @@ class LengthCheck:
     """Knows which lengths the program has asked for, and how its commits fall."""
 
     def __init__(self, whole: int) -> None:
-        self._whole = whole
+        self.whole = whole
         self._was_asked = self._knows_whole = self._knows_pass = False
         # The fewest batches between two commits within an epoch, or 0 if that is not known.
         self._step_batches = 0
@@ -79,12 +79,12 @@ class LengthCheck:
 
     def check_start(self, batches: int, *, is_asking: bool = False) -> None:
         """Raises if owed batches make the pass longer than the program thinks."""
-        if batches > self._whole and self._may_go_by_whole(is_asking=is_asking):
-            raise LengthDiffers(batches, self._whole, "A loop that stops there would miss the others")
+        if batches > self.whole and self._may_go_by_whole(is_asking=is_asking):
+            raise LengthDiffers(batches, self.whole, "A loop that stops there would miss the others")
 
     def note_end(self, batches: int, committed: int) -> None:
         """Learns from a pass that has run out. Behind a prefetcher, its last commits are still to come."""
-        if batches == self._whole and committed and not self._reads_ahead:
+        if batches == self.whole and committed and not self._reads_ahead:
             if self._has_short_step:
                 self._steps_at_end = True
             elif 0 < batches - committed < self._step_batches and self._steps_at_end is None:
@@ -96,7 +96,7 @@ class LengthCheck:
         Args:
             has_gone_on: Whether the loop has begun the next pass, with no word on those batches.
         """
-        step, is_short = self._step_batches, committed < batches < self._whole
+        step, is_short = self._step_batches, committed < batches < self.whole
         # With no commit in two steps' worth of batches, this pass is not one that trains.
         if not (is_short and step and (batches - committed) % step and (committed or batches < 2 * step)):
             return
@@ -106,7 +106,7 @@ class LengthCheck:
             "The last batches have no commit, as when a step waits for `i + 1 == len(loader)`. (A loop "
             "that drops them needs loader.end_epoch(), and one that carries them over set_epoch(epoch))"
         )
-        error = LengthDiffers(batches, self._whole, danger)
+        error = LengthDiffers(batches, self.whole, danger)
         if self._may_go_by_whole() or (not self._reads_ahead and (self._steps_at_end or has_gone_on)):
             self.note_word()
             raise error

@@ -69,6 +69,16 @@ class Ranks:
                 'tail="uneven" with the join() of DistributedDataParallel'
             )
 
+    def check_divide(self, tail: str, readers: int, members: int) -> None:
+        """The same in a job with readers, for batches of one size."""
+        if tail != "uneven" and (readers % members or len(set(self.per_worker)) > 1):
+            raise Error(
+                f"{self.total(members)} ranks on {members} machines cannot have equal shares of {readers} "
+                f"readers, so batches of one size under tail={tail!r} would leave out or repeat many "
+                "samples. To fix it, give the DataLoader batch_sampler=dataset.batch_sampler(global_batch=N) "
+                "in place of a batch_size; see docs/readers.md"
+            )
+
     def check_membership(self, epoch: int, members: Collection[str]) -> None:
         """Raises unless the process group reads from exactly these workers."""
         if self.by_worker is None:

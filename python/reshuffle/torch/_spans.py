@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle._course import PEEK_BATCHES
 from reshuffle._position import Position, Span
+from reshuffle.torch._batch_sampler import GlobalBatchSampler
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import attempts
 
@@ -18,13 +19,16 @@ class SpanReader:
     """Keeps the dataset at one span, which any number of iterators may read from its start."""
 
     def __init__(self, loader: DataLoader[Any], dp_rank: int | None) -> None:
+        # With a batch sampler, the batch size and the dataset's state count steps.
         self.dataset, self.batch_size = _check_loader(loader)
         self._loader = loader
         self._replica = replica = self.dataset.join_group(dp_rank)
         self._machines = len(replica.readers) if replica else 1
         self.layout = json.dumps({"batch_size": self.batch_size, "workers": replica and replica.layout})
-        whole, short = divmod(self.dataset._whole_length(), self.batch_size)
-        self.epoch_batches = (whole + bool(short and not loader.drop_last)) * self._machines
+        if self._machines > 1 and loader.batch_size is None:
+            raise ValueError("a batch_sampler needs each replica on one machine; give a batch_size instead")
+        self.epoch_batches = self._whole_batches()
+        """In a job with readers, those of the epoch that was opened last."""
         self._span: Span | None = None
         self._opened_for: list[tuple[Position, int | None]] = []
         self._generation = 0
@@ -57,6 +61,8 @@ class SpanReader:
             return Span(start.dataset, 0, 0, self.batch_size, self._machines, self.layout, start.epoch)
         self._span, self._first, self._after_first, self._iterators = None, [], None, 0
         state = self.dataset._begin(start.epoch, start.dataset_state if start.is_mid_epoch else None, is_own)
+        if self.dataset.part._table:
+            self.epoch_batches = self._whole_batches(self.dataset.part)
         batches = max(len(self._loader) * self._machines - start.turn, 0)
         if most is not None:
             batches = min(batches, max(most - (self.epoch_batches - batches), 0))
@@ -80,6 +86,11 @@ class SpanReader:
         rest, self._after_first = self._after_first, None
         yield from rest or islice(self._read_anew(span), len(first), None)
 
+    def _whole_batches(self, part: Slice | None = None) -> int:
+        drops_last = self._loader.drop_last if self._loader.batch_size else self.dataset.tail == "drop"
+        whole, short = divmod(self.dataset._whole_length(part), self.batch_size)
+        return (whole + bool(short and not drops_last)) * self._machines
+
     def _read_anew(self, span: Span) -> Iterator[Any]:
         loader, replica = self._loader, self._replica
         # Such a loader has one iterator, which a peek would send back to the start under training's feet.
@@ -102,6 +113,11 @@ def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:
             f"the loader must read a reshuffle.torch.Dataset, not a {type(dataset).__name__}; "
             "use its transform, or a subclass, in place of a wrapper"
         )
+    sampler = loader.batch_sampler
+    if isinstance(sampler, GlobalBatchSampler) and sampler.dataset is dataset and getattr(loader, "in_order", True):
+        return dataset, sampler.steps
+    if dataset._batches:
+        raise ValueError("give the DataLoader this dataset's batch_sampler as it is, and no in_order=False")
     if dataset.tail == "uneven":
         raise ValueError('all ranks must take the same number of steps, so use tail="pad" or "drop"')
     is_in_order = isinstance(loader.sampler, SequentialSampler) and getattr(loader, "in_order", True)

@@ -2,10 +2,11 @@
 
 import json
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
-from reshuffle._checkpoint import MAX_COUNT
+from reshuffle._checkpoint import MAX_COUNT, at_step
+from reshuffle._step_table import StepTable
 from reshuffle.torch._positions import Tail
 
 VERSION = 2
@@ -15,6 +16,8 @@ TO_DIVIDE_THE_REST = (
 )
 
 State = Mapping[str, Any]
+# What a state counts: a rank's samples under that tail, or with a batch sampler the steps.
+Counted = Tail | Literal["steps"]
 
 
 class Division(NamedTuple):
@@ -27,10 +30,10 @@ class Division(NamedTuple):
     members: list[str]
     local_ranks: list[int]
     """For each member, or one number for all."""
-    tail: Tail
+    tail: Counted
 
     @classmethod
-    def of(cls, part: Slice, local_ranks: list[int], tail: Tail) -> "Division":
+    def of(cls, part: Slice, local_ranks: list[int], tail: Counted) -> "Division":
         return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
 
     @classmethod
@@ -111,7 +114,7 @@ def start_in(state: State, division: Division, rank: str) -> int:
     return start_of(state, rank)
 
 
-def checkpoint_for(state: State, division: Division) -> str:
+def checkpoint_for(state: State, division: Division, readers: int | None) -> str | None:
     """What a state has trained on, for the rest of its epoch to be divided anew."""
     check_job(state, division.job)
     if state["trained"] is None:
@@ -126,6 +129,8 @@ def checkpoint_for(state: State, division: Division) -> str:
             "divided among other ranks; finish it on the same number of machines and ranks, with "
             f"`reshuffle run --members {','.join(state['members'])}` if the machines are new"
         )
+    if readers:
+        return at_step(_steps_taken(state, readers))
     # A machine's ranks take turns through its slice, so together they have trained on the start of it.
     counts = [state["trained"] * ranks for ranks in state["local_ranks"]]
     trained = counts[0] if len(counts) == 1 else dict(zip(state["members"], counts, strict=True))
@@ -135,10 +140,35 @@ def checkpoint_for(state: State, division: Division) -> str:
     return text.partition("@")[0]
 
 
+def _steps_taken(state: State, readers: int) -> int:
+    first, trained, ranks = int(state["checkpoint"] or 0), int(state["trained"]), state["local_ranks"]
+    if state["tail"] == "steps" or trained in (0, MAX_COUNT):
+        return first + trained
+    steps, beyond = divmod(trained * ranks[0] * len(state["members"]), readers)
+    if beyond or len(set(ranks)) > 1 or readers % len(state["members"]):
+        raise _not_between_steps(readers)
+    return first + steps
+
+
+def check_no_hole_is_skipped(state: State, table: StepTable) -> None:
+    """Under "uneven" ranks pass over holes, so equal counts of samples end at different steps."""
+    if state["tail"] == "uneven" and table.most_holes and state["trained"] not in (0, MAX_COUNT):
+        raise _not_between_steps(table.job_readers)
+
+
+def _not_between_steps(readers: int) -> StateMismatch:
+    return StateMismatch(
+        "the state was not saved between two steps, so it resumes only on the machines and ranks that saved "
+        f"it. To save one for any, read through dataset.batch_sampler(); or make batch_size x ranks a "
+        f'multiple of the {readers} readers, with tail="drop" or "pad"'
+    )
+
+
 def check_job(state: State, job: str) -> None:
     if state.get("job", job) != job:
         other_way = (
-            "start the job with the corpus, --seed, --scheme and --spare that it had, "
+            "start the job with the corpus, --seed, --scheme and --spare that it had (and any --readers, "
+            "--order-seed and --epoch-offset), "
             "and with its --manifest if files have been added or an earlier version began it"
         )
         raise _mismatch(state, "job", job, other_way)

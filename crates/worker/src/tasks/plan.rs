@@ -246,7 +246,7 @@ impl Planner {
             (
                 portion.clone(),
                 members.clone(),
-                SlicePlan { samples: rest.slice(worker).into(), rest: Some(header) },
+                SlicePlan { samples: rest.slice(worker).into(), rest: Some(header), steps: None },
             )
         });
         Some(slice.clone())

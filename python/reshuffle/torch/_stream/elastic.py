@@ -2,16 +2,22 @@
 
 A checkpoint has one count for each machine: the start of its slice that is wholly done with. The samples that
 its ranks have used beyond that point get new positions, so they are known by a fingerprint of their keys.
+
+With readers the checkpoint is the first step that any rank needs. A sample may then be twice in an epoch, so
+its fingerprint is made of its step and its reader.
 """
 
 import base64
 import hashlib
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from reshuffle import PositionUnknown, checkpoint
+from reshuffle._checkpoint import at_step
+from reshuffle._step_table import StepTable
 from reshuffle.torch._stream.state import END, Drawn, Position, Rest, State, digest, rank_name
 
 # Fingerprints are kept for the last few epochs, and for more if those are so short that a buffer spans many.
@@ -25,6 +31,20 @@ def fingerprint(key: str) -> int:
     return int.from_bytes(hashed.digest(), "little") or 1
 
 
+class Cells(NamedTuple):
+    """Where a rank's share lies in the step table."""
+
+    table: StepTable
+    positions: range
+
+    def step(self, index: int) -> int:
+        return self.table.place(self.positions[index])[0] if index < len(self.positions) else END
+
+    def fingerprint(self, index: int) -> int:
+        step, reader = self.table.place(self.positions[index])
+        return step * self.table.job_readers + reader + 1
+
+
 def unpacked(text: str) -> list[int]:
     return list(map(int, np.frombuffer(base64.b64decode(text), "<u8")))
 
@@ -36,9 +56,11 @@ def _packed(fingerprints: Sequence[int] | NDArray[np.uint64]) -> str:
 class Fingerprints:
     """Those of the samples that one rank has read, by epoch and index."""
 
-    def __init__(self, start: Position, earlier: Drawn | None) -> None:
+    def __init__(self, start: Position, earlier: Drawn | None, readers: int | None) -> None:
+        self._readers = readers
         self._by_epoch: dict[int, NDArray[np.uint64]] = {}
         self._known_from = (start.epoch, start.index) if earlier is None else (0, 0)
+        self._first_loaded = {epoch: first for epoch, (first, _) in (earlier or {}).items()}
         for epoch, (first, text) in (earlier or {}).items():
             if fingerprints := unpacked(text):
                 self.add(epoch, range(first, first + len(fingerprints)), fingerprints)
@@ -54,13 +76,17 @@ class Fingerprints:
         """What this rank has drawn beyond its machine's counts. None if some of that is not known."""
         own, ranks, drawn = state.positions[rank_name(worker, local_rank)], dict(state.layout)[worker], {}
         for epoch in range(state.open_epochs.start, own.epoch + 1):
-            if (count := _machines_count(state, worker, ranks, epoch)) >= END:
-                continue
-            first, end = len(range(local_rank, count, ranks)), own.first_undrawn(epoch)
-            if first < end:
+            known, end = self._by_epoch.get(epoch, np.zeros(0, np.uint64)), own.first_undrawn(epoch)
+            if self._readers:
+                count = _common_step(state, epoch)
+                covered = np.flatnonzero((known > 0) & (known <= count * self._readers))
+                first = max([*(covered[-1:] + 1).tolist(), self._first_loaded.get(epoch, 0)])
+            else:
+                count = _machines_count(state, worker, ranks, epoch)
+                first = len(range(local_rank, count, ranks))
+            if count < END and first < end:
                 if (epoch, first) < self._known_from:
                     return None
-                known = self._by_epoch.get(epoch, np.zeros(0, np.uint64))
                 drawn[epoch] = first, _packed(np.trim_zeros(known[first:end], "b"))
         return drawn
 
@@ -71,7 +97,7 @@ class Fingerprints:
             del self._by_epoch[oldest]
 
 
-def rests_of(state: State) -> dict[int, Rest]:
+def rests_of(state: State, readers: int | None) -> dict[int, Rest]:
     """What is left of each epoch that the state's ranks have begun."""
     members = digest(worker for worker, _ in state.layout)
     if (
@@ -84,10 +110,10 @@ def rests_of(state: State) -> dict[int, Rest]:
             "and ranks that saved it. To save one for any, give the dataset elastic=True from the start, "
             "and call stream.gather() on all ranks before each state_dict()"
         )
-    return state.rests | {epoch: _rest(state, epoch) for epoch in state.open_epochs}
+    return state.rests | {epoch: _rest(state, epoch, readers) for epoch in state.open_epochs}
 
 
-def _rest(state: State, epoch: int) -> Rest:
+def _rest(state: State, epoch: int, readers: int | None) -> Rest:
     before = state.rests.get(epoch, Rest())
     done, used_tokens = set(unpacked(before.done)), dict(before.used_tokens)
     for rank, position in state.positions.items():
@@ -100,9 +126,17 @@ def _rest(state: State, epoch: int) -> Rest:
                 used_tokens[sample] = cuts[index]
     counts = {worker: _machines_count(state, worker, ranks, epoch) for worker, ranks in state.layout}
     stages = before.checkpoint
-    if any(counts.values()):
+    if readers:
+        stages = at_step(_common_step(state, epoch))
+    elif any(counts.values()):
         stages = checkpoint(counts, counts, after=stages, job=state.job)
     return Rest(stages, _packed(sorted(done - {0})), used_tokens)
+
+
+def _common_step(state: State, epoch: int) -> int:
+    """The first step that any rank needs."""
+    begun_at = int(state.rests.get(epoch, Rest()).checkpoint or 0)
+    return max(begun_at, min(it.first_step(epoch) for it in state.positions.values()))
 
 
 def _machines_count(state: State, worker: str, ranks: int, epoch: int) -> int:

@@ -11,7 +11,7 @@ import time
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import count
 from typing import Any
 
@@ -19,7 +19,7 @@ from reshuffle import Error, Progress, StateMismatch
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._ranks import MembershipWatch
 from reshuffle.torch._stream.board import Board, Wait
-from reshuffle.torch._stream.elastic import Fingerprints, fingerprint
+from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree
 from reshuffle.torch._stream.share import Sample, Share
 from reshuffle.torch._stream.state import END, Position, Rest, digest
@@ -67,6 +67,7 @@ class Epochs:
         self._recent = _Recent()
         self._changed = threading.Condition()
         self._shares: dict[int, Share] = {}
+        self._cells: dict[int, Cells] = {}
         # The latest epochs that the trainer needs, that the worker was asked for, and that it has given.
         self._wanted = self._asked = self._opened = -1
         self._is_asking = self._is_stopped = False
@@ -98,8 +99,15 @@ class Epochs:
             chunk = [self._recall(share.epoch, it) if isinstance(it, int) else it for it in found]
             self._recent.add(share.epoch, chunk)
             if prints := self._start.fingerprints:
-                prints.add(share.epoch, [it[0] for it in chunk], (fingerprint(it[1]) for it in chunk))
+                prints.add(share.epoch, [it[0] for it in chunk], map(share.fingerprint, chunk))
             yield chunk
+
+    def with_steps(self, position: Position) -> Position:
+        """Adds the steps at which it stands. In an epoch that is not open yet, it stands where it was loaded."""
+        cells, loaded = self._cells, self._start.position.steps
+        steps = {it: loaded[it] for it in position.members if it in loaded}
+        steps |= {it: cells[it].step(position.first_needed(it)) for it in position.members if it in cells}
+        return replace(position, steps=steps)
 
     def await_start(self) -> None:
         """Raises if the ranks cannot begin together."""
@@ -252,7 +260,10 @@ class Epochs:
             )
         self.members = part.members
         positions = range(ranks.local_rank, len(part), ranks.local_ranks)
-        return Share(part, positions, first, rest, discards=dataset._discards is not None)
+        share = Share(part, positions, first, rest, discards=dataset._discards is not None)
+        if share.cells and start.fingerprints:
+            self._cells[epoch] = share.cells
+        return share
 
     def _publish(self, share: Share) -> None:
         if self._alarm:

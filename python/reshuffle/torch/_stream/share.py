@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 
 from reshuffle import Slice, Unreadable
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._stream.elastic import fingerprint, unpacked
+from reshuffle.torch._stream.elastic import Cells, fingerprint, unpacked
 from reshuffle.torch._stream.state import Rest
 
 # Its index in the share, its key and its bytes.
@@ -28,6 +28,7 @@ class Share:
         self, part: Slice, positions: range, first_needed: int, rest: Rest, *, discards: bool
     ) -> None:
         self.epoch = part.epoch
+        self.cells = Cells(part._table, positions) if part._table else None
         self.used_tokens: dict[int, int] = {}
         """By index, how much of a sample was trained on before an elastic resume."""
         self._done: set[int] = set()
@@ -40,6 +41,9 @@ class Share:
         if rest.done or rest.used_tokens:
             self._recognise(part, rest)
         self._discard(part, [*range(min(first_needed, len(positions))), *self._done])
+
+    def fingerprint(self, sample: Sample) -> int:
+        return self.cells.fingerprint(sample[0]) if self.cells else fingerprint(sample[1])
 
     def indices_from(self, first: int) -> Iterator[int]:
         return self.not_done(range(first, len(self._positions)))
@@ -90,9 +94,9 @@ class Share:
         return chunk
 
     def _recognise(self, part: Slice, rest: Rest) -> None:
-        done, keys = set(unpacked(rest.done)), part.keys
+        done, keys, cells = set(unpacked(rest.done)), part.keys, self.cells
         for index in range(self._first_unread, len(self._positions)):
-            sample = fingerprint(keys[self._positions[index]])
+            sample = cells.fingerprint(index) if cells else fingerprint(keys[self._positions[index]])
             if sample in done:
                 self._done.add(index)
             elif sample in rest.used_tokens:

@@ -77,7 +77,8 @@ class Source:
         epoch, index = max((epoch, index + 1), (start.epoch, start.index), (mark._skipped_to, 0))
         digests = self._epochs.digests
         members = {it: digests[it] for it in {*owed, epoch} if it in digests and (it in owed or index)}
-        return Position(epoch, index, owed, used_tokens, members, mark._batch, mark._skipped)
+        position = Position(epoch, index, owed, used_tokens, members, mark._batch, mark._skipped)
+        return self._epochs.with_steps(position)
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:
         run = _Run(max(self.drawn, len(self._owed)), share.epoch, self._index)

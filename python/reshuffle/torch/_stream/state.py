@@ -28,6 +28,8 @@ class Position:
     """By epoch, the `digest` of the membership that those indices belong to."""
     batches: int = 0
     skipped: int = 0
+    steps: dict[int, int] = field(default_factory=dict)
+    """In a job with readers, for the epochs of `members`: the step of the first sample that is needed."""
 
     @property
     def first_epoch(self) -> int:
@@ -35,6 +37,9 @@ class Position:
 
     def first_needed(self, epoch: int) -> int:
         return self.owed[epoch][0] if epoch in self.owed else self.first_undrawn(epoch)
+
+    def first_step(self, epoch: int) -> int:
+        return self.steps.get(epoch, END if epoch < self.epoch else 0)
 
     def first_undrawn(self, epoch: int) -> int:
         return END if epoch < self.epoch else self.index if epoch == self.epoch else 0

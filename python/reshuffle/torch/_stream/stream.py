@@ -149,8 +149,8 @@ class Stream:
                     f"the state was saved with these ranks on each worker: {dict(saved.layout)}, not "
                     f"{dict(layout)}; resume on the same, or make the dataset with elastic=True"
                 )
-            first = saved.open_epochs.start
-            self._begin_at(Position(first), {at: it for at, it in rests_of(saved).items() if at >= first}, {})
+            first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
+            self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
         elif self._rank in saved.positions:
             self._begin_at(saved.positions[self._rank], saved.rests, saved.drawn.get(self._rank))
             self._gathered = replace(saved, uncommitted=0)
@@ -179,7 +179,7 @@ class Stream:
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
         self._rests = rests
-        self._fingerprints = Fingerprints(position, drawn) if self.dataset._elastic else None
+        self._fingerprints = Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
         self._gathered = None
         self._epochs = None
         self._meetings = None

@@ -1,0 +1,169 @@
+"""What trainers see of a job with readers: steps, and global batches that are the same on any machines."""
+
+import json
+from collections import Counter
+from itertools import chain, islice
+
+import pytest
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, in_parallel, write_corpus
+from reshuffle.torch import Dataset, EpochLoader
+
+READERS, STEPS = 12, 19
+JOB = ("--readers", READERS)
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    """It has seven holes."""
+    return write_corpus(tmp_path / "corpus", READERS * STEPS - 7, 200)
+
+
+def keys_by_step(parts):
+    steps = [[] for _ in range(STEPS)]
+    for part in parts.values():
+        assert part.steps == sorted(part.steps)
+        for key, step in zip(part.keys, part.steps, strict=True):
+            steps[step].append(key)
+    return list(map(sorted, steps))
+
+
+def merged(steps, size):
+    return [sorted(chain(*steps[first : first + size])) for first in range(0, len(steps), size)]
+
+
+def train(cluster, ranks, tail, *, state=None, stop=None, is_plain=False, global_batch=24, **options):
+    """One pass with so many ranks on each worker: its global batches, the last state, and the datasets."""
+
+    def run(place):
+        worker, local = place
+        dataset = Dataset(
+            cluster.socket(worker), tail=tail, local=local, timeout=PATIENCE_S, transform=lambda key, _: key
+        )
+        batching = (
+            {"batch_size": global_batch // sum(ranks)}
+            if is_plain
+            else {"batch_sampler": dataset.batch_sampler(global_batch=global_batch)}
+        )
+        loader, batches = EpochLoader(DataLoader(dataset, collate_fn=list, **batching, **options)), []
+        if state:
+            loader.load_state_dict(json.loads(json.dumps(state)))
+        else:
+            loader.set_epoch(0)
+        for n, batch in enumerate(islice(loader, stop), 1):
+            batches.append(batch)
+            loader.commit(n)
+        assert state or stop or len(loader) == len(batches)
+        return batches, loader.state_dict(), dataset
+
+    places = [(f"w{at}", (rank, count)) for at, count in enumerate(ranks) for rank in range(count)]
+    batches, states, datasets = zip(*in_parallel(run, places), strict=True)
+    assert all(it == states[0] for it in states)
+    return [sorted(chain(*parts)) for parts in zip(*batches, strict=True)], states[0], datasets
+
+
+def assert_accounted_for(corpus, batches, datasets):
+    dropped = Counter(key for it in datasets for key in it.dropped_keys)
+    repeated = Counter(key for it in datasets for key in it.repeated_keys)
+    assert Counter(chain(*batches)) + dropped == Counter(list(corpus)) + repeated
+    assert (bool(dropped), bool(repeated)) == (datasets[0].tail == "drop", datasets[0].tail == "pad")
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_other_members_go_on_from_a_step_with_the_same_samples(up, corpus, transport):
+    cluster = up(5, *JOB, "--transport", transport)
+    cluster.epoch(0)
+    steps, left = keys_by_step(cluster.epoch(1)), ["w0", "w3"]
+    assert sorted(chain(*steps)) == sorted(corpus)
+    assert max(map(len, steps)) == READERS
+    cluster.command("members", "remove", "w1", "w2", "w4")
+    for first in (7, STEPS + 5, 0, 11):
+        parts = cluster.epoch(1, left, from_step=first, members=left, early_start=first == 11)
+        assert keys_by_step(parts) == [keys * (step >= first) for step, keys in enumerate(steps)]
+        assert all(list(part) == [corpus[key] for key in part.keys] for part in parts.values())
+    assert sorted(chain(*keys_by_step(cluster.epoch(2, left)))) == sorted(corpus)
+
+
+def test_a_checkpoint_of_the_wrong_kind_is_refused_and_takes_no_slice_away(up):
+    with_readers, without = up(1, *JOB).connect("w0"), up(1).connect("w0")
+    parts = with_readers.epoch(0), without.epoch(0)
+    with pytest.raises(reshuffle.Refused, match="from_step="):
+        with_readers.epoch(0, checkpoint="w0:5")
+    with pytest.raises(reshuffle.Refused, match="--readers"):
+        without.epoch(0, from_step=5)
+    with pytest.raises(ValueError, match="from_step"):
+        with_readers.epoch(0, from_step=-1)
+    with pytest.raises(reshuffle.Error, match="--readers"):
+        parts[1].steps[0]
+    with pytest.raises(reshuffle.Error, match="--readers"):
+        Dataset(without.socket, tail="pad").batch_sampler(global_batch=12)
+    assert all(part[0] for part in parts)
+
+
+@pytest.mark.parametrize("tail", ["drop", "pad", "uneven"])
+def test_a_batch_sampler_resumes_on_any_machines_and_ranks_with_the_same_global_batches(up, corpus, tail):
+    five, one, two = (up(workers, *JOB) for workers in (5, 1, 2))
+    *whole, last = merged(keys_by_step(one.epoch(0)), 2)
+    expected = whole + {"drop": [], "pad": [sorted(last * 2)], "uneven": [last]}[tail]
+    batches, _, datasets = train(two, [3, 1], tail)
+    assert batches == expected
+    assert_accounted_for(corpus, batches, datasets)
+
+    trained, state = [], None
+    for cluster, ranks, stop in [(five, [1] * 5, 2), (two, [1, 2], 1), (two, [2, 2], 3), (one, [1], None)]:
+        batches, state, _ = train(cluster, ranks, tail, state=state, stop=stop, num_workers=2 * (not stop))
+        trained += batches
+    assert trained == expected
+
+
+@pytest.mark.parametrize("tail", ["drop", "pad"])
+def test_a_plain_loader_has_full_batches_that_are_the_same_where_the_ranks_divide_the_readers(up, corpus, tail):
+    three, one, two = (up(workers, *JOB) for workers in (3, 1, 2))
+    expected, _, datasets = train(one, [4], tail, is_plain=True)
+    assert {len(batch) for batch in expected[:-1]} == {24}
+    assert_accounted_for(corpus, expected, datasets)
+
+    trained, state = [], None
+    for cluster, ranks, stop in [(three, [1] * 3, 2), (two, [2, 2], 1), (two, [2, 2], 2), (one, [3], None)]:
+        batches, state, _ = train(cluster, ranks, tail, state=state, stop=stop, is_plain=True)
+        trained += batches
+    assert trained == expected
+
+
+def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(up):
+    cluster = up(1, *JOB)
+    steps = keys_by_step(cluster.epoch(0))
+
+    def begin(state, global_batch):
+        dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, _: key)
+        dataset.load_state_dict(state)
+        dataset.set_epoch(0)
+        return dataset, DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch), collate_fn=sorted)
+
+    dataset, loader = begin({}, 36)
+    consumed = sum(map(len, islice(loader, 3)))
+    with pytest.raises(ValueError, match="none of this rank's batches ends"):
+        dataset.state_dict(consumed + 1)
+    assert list(begin(dataset.state_dict(consumed), 48)[1]) == merged(steps[9:], 4)
+
+
+def test_what_would_train_on_other_samples_is_refused(up):
+    one, five = up(1, *JOB), up(5, *JOB)
+    with pytest.raises(reshuffle.Error, match="batch_sampler"):
+        train(five, [1] * 5, "drop", is_plain=True)
+    with pytest.raises(ValueError, match="multiple of the 12 readers"):
+        train(one, [1], "drop", global_batch=18)
+    with pytest.raises(reshuffle.Error, match="13 ranks, but only"):
+        train(one, [13], "drop", global_batch=12)
+
+    within_a_step = train(one, [1], "pad", is_plain=True, global_batch=5, stop=1)[1]
+    with pytest.raises(reshuffle.StateMismatch, match="not saved between two steps"):
+        train(one, [2], "pad", is_plain=True, state=within_a_step)
+    dataset = Dataset(one.socket("w0"), tail="uneven")
+    dataset.set_epoch(0)
+    past_holes = dataset.state_dict(consumed=10 * READERS)
+    dataset.batch_sampler(READERS)
+    with pytest.raises(reshuffle.StateMismatch, match="not saved between two steps"):
+        dataset.load_state_dict(past_holes)
