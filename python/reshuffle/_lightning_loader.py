@@ -172,7 +172,9 @@ class TrainerLoader(FrameworkLoader):
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
         return (
-            int(most) if most < self._length_known and not (self._other_length() or self._ranks_may_differ()) else None
+            int(most)
+            if most < self._length_known and not (self._other_length() or self._ranks_may_differ())
+            else None
         )
 
     def _lengths_given(self) -> list[int | None]:

@@ -63,7 +63,8 @@ fn every_epoch_has_each_sample_once_and_knows_its_reader() {
 fn a_step_table_lists_every_hole_and_the_most_of_any_reader() {
     for (scheme, rounds) in [(SchemeKind::Grid, 1), (SchemeKind::Grid, 3), (SchemeKind::Uncoded, 2)] {
         let sources = [(601, "0.3"), (5, "1"), (97, "2.5")];
-        let (grid, all) = (Grid::new(&JobSpec { scheme, ..job(24, rounds, 2.0, &sources) }), Vec::from_iter(0..24));
+        let (grid, all) =
+            (Grid::new(&JobSpec { scheme, ..job(24, rounds, 2.0, &sources) }), Vec::from_iter(0..24));
         for epoch in 0..12 {
             let (order, (samples, table)) = (grid.order(epoch), grid.slice(epoch, &all, 4));
             assert!(order.slice(&all, 4).map(|it| it.sample).eq(samples));

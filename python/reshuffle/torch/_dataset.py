@@ -19,7 +19,7 @@ from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._batch_sampler import GlobalBatchSampler
-from reshuffle.torch._by_steps import GlobalBatches, ListedPositions, equal_shares, in_parts
+from reshuffle.torch._by_steps import GlobalBatches, ListedPositions, equal_shares
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
@@ -530,7 +530,11 @@ class Dataset(WorkerDataset[T]):
         if (table := part._table) and (batches or self._tail != "uneven"):
             inputs, listed = (part.lease, start, ranks, batches), self._listed
             if listed is None or listed[0] != inputs:
-                own = batches.positions(table, ranks, start) if batches else equal_shares(table, ranks, self._tail)
+                own = (
+                    batches.positions(table, ranks, start)
+                    if batches
+                    else equal_shares(table, ranks, self._tail)
+                )
                 listed = self._listed = inputs, own
             return listed[1]
         if self._tail != "uneven":

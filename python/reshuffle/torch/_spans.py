@@ -8,6 +8,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
 
+from reshuffle import Slice
 from reshuffle._course import PEEK_BATCHES
 from reshuffle._position import Position, Span
 from reshuffle.torch._batch_sampler import GlobalBatchSampler
@@ -114,7 +115,11 @@ def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:
             "use its transform, or a subclass, in place of a wrapper"
         )
     sampler = loader.batch_sampler
-    if isinstance(sampler, GlobalBatchSampler) and sampler.dataset is dataset and getattr(loader, "in_order", True):
+    if (
+        isinstance(sampler, GlobalBatchSampler)
+        and sampler.dataset is dataset
+        and getattr(loader, "in_order", True)
+    ):
         return dataset, sampler.steps
     if dataset._batches:
         raise ValueError("give the DataLoader this dataset's batch_sampler as it is, and no in_order=False")

@@ -144,7 +144,7 @@ def _steps_taken(state: State, readers: int) -> int:
     first, trained, ranks = int(state["checkpoint"] or 0), int(state["trained"]), state["local_ranks"]
     if state["tail"] == "steps" or trained in (0, MAX_COUNT):
         return first + trained
-    steps, beyond = divmod(trained * ranks[0] * len(state["members"]), readers)
+    steps, beyond = divmod(trained * int(ranks[0]) * len(state["members"]), readers)
     if beyond or len(set(ranks)) > 1 or readers % len(state["members"]):
         raise _not_between_steps(readers)
     return first + steps

@@ -50,7 +50,9 @@ impl From<Epoch> for Portion {
 impl fmt::Display for Portion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.checkpoint {
-            Some(_) if self.first_step() > 0 => write!(f, "epoch {} from step {}", self.epoch, self.first_step()),
+            Some(_) if self.first_step() > 0 => {
+                write!(f, "epoch {} from step {}", self.epoch, self.first_step())
+            }
             Some(checkpoint) => write!(f, "the rest of epoch {} (checkpoint {})", self.epoch, checkpoint.id),
             None => write!(f, "epoch {}", self.epoch),
         }

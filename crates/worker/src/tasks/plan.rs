@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_node::Memory;
+use reshuffle_plan::grid::{Dealing, Grid, StepTable};
 use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share, Stream, WorkerIx};
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
-use reshuffle_plan::grid::{Dealing, Grid, StepTable};
 use twox_hash::XxHash3_64;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
@@ -110,10 +110,15 @@ pub struct SlicePlan {
 impl SlicePlan {
     fn of_readers(spec: &JobSpec, portion: &Portion, members: &Membership, worker: WorkerIx) -> Self {
         let dealing = Dealing::new(spec, members);
-        let (samples, table) = Grid::new(spec).slice(portion.epoch, dealing.readers(worker), portion.first_step());
+        let (samples, table) =
+            Grid::new(spec).slice(portion.epoch, dealing.readers(worker), portion.first_step());
         let left = table.job_readers.saturating_mul(table.steps.len() as u32);
         let rest = |checkpoint| RestHeader { checkpoint, samples: left, is_padding: false };
-        Self { samples: samples.into(), rest: portion.checkpoint.clone().map(rest), steps: Some(table.into()) }
+        Self {
+            samples: samples.into(),
+            rest: portion.checkpoint.clone().map(rest),
+            steps: Some(table.into()),
+        }
     }
 }
 
@@ -236,7 +241,11 @@ impl Planner {
         self.rest.take_if(|(of, among, _)| (&*of, &*among) != (portion, members));
         let (.., slice) = self.rest.get_or_insert_with(|| {
             if spec.grid.is_some() {
-                return (portion.clone(), members.clone(), SlicePlan::of_readers(spec, portion, members, worker));
+                return (
+                    portion.clone(),
+                    members.clone(),
+                    SlicePlan::of_readers(spec, portion, members, worker),
+                );
             }
             // Its tables may take half of the memory, and those of the epoch's first members are needed now.
             self.scheme = None;

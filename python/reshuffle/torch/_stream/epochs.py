@@ -103,7 +103,7 @@ class Epochs:
             yield chunk
 
     def with_steps(self, position: Position) -> Position:
-        """Adds the steps at which it stands. In an epoch that is not open yet, it stands where it was loaded."""
+        """Adds the steps at which it stands. In an epoch that is not open yet, it stands as loaded."""
         cells, loaded = self._cells, self._start.position.steps
         steps = {it: loaded[it] for it in position.members if it in loaded}
         steps |= {it: cells[it].step(position.first_needed(it)) for it in position.members if it in cells}

@@ -179,7 +179,9 @@ class Stream:
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
         self._rests = rests
-        self._fingerprints = Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
+        self._fingerprints = (
+            Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
+        )
         self._gathered = None
         self._epochs = None
         self._meetings = None
