@@ -119,7 +119,9 @@ def test_a_batch_sampler_resumes_on_any_machines_and_ranks_with_the_same_global_
 
 
 @pytest.mark.parametrize("tail", ["drop", "pad"])
-def test_a_plain_loader_has_full_batches_that_are_the_same_where_the_ranks_divide_the_readers(up, corpus, tail):
+def test_a_plain_loader_has_full_batches_that_are_the_same_where_the_ranks_divide_the_readers(
+    up, corpus, tail
+):
     three, one, two = (up(workers, *JOB) for workers in (3, 1, 2))
     expected, _, datasets = train(one, [4], tail, is_plain=True)
     assert {len(batch) for batch in expected[:-1]} == {24}
@@ -140,7 +142,9 @@ def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(u
         dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, _: key)
         dataset.load_state_dict(state)
         dataset.set_epoch(0)
-        return dataset, DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch), collate_fn=sorted)
+        return dataset, DataLoader(
+            dataset, batch_sampler=dataset.batch_sampler(global_batch), collate_fn=sorted
+        )
 
     dataset, loader = begin({}, 36)
     consumed = sum(map(len, islice(loader, 3)))

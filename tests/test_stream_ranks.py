@@ -195,8 +195,9 @@ def go_on_elastically(states, steps, rank, socket):
     return results
 
 
-def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus):
-    cluster, states, used = up(2), [None, None], [Counter(), Counter()]
+@pytest.mark.parametrize("job", [(), ("--readers", 7)], ids=["no readers", "readers"])
+def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus, job):
+    cluster, states, used = up(2, *job), [None, None], [Counter(), Counter()]
     for change, workers, steps in [
         (None, ["w0", "w0", "w1", "w1"], 10),
         ("remove", ["w0", "w0"], 2),
