@@ -1,4 +1,4 @@
-"""Each open bug still shows, and the README tells of it. See tests/bugs/README.md."""
+"""Each open bug still shows, and docs/known-issues.md tells of it. See tests/bugs/README.md."""
 
 import os
 import re

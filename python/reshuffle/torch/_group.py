@@ -29,7 +29,7 @@ def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:
 
 
 @dataclass(frozen=True)
-class _TimedStore:
+class TimedStore:
     """A store's calls have no timeout, and would wait for ever for a machine that is frozen or cut off."""
 
     store: Any
@@ -59,7 +59,7 @@ def group_store(prefix: str | None = None, *, is_saving: bool = False) -> Any:
     """Its calls raise `Timeout` when the group's collectives would, or sooner in a save."""
     store: Any = dist.distributed_c10d._get_default_store()
     patience_s = SAVE_PATIENCE_S if is_saving else store.timeout.total_seconds()
-    return _TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
+    return TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
 
 
 def wait_until(is_done: Callable[[], bool], patience_s: float) -> bool:

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
-from reshuffle.torch._group import from_all_ranks, has_process_group
+from reshuffle.torch._group import TimedStore, from_all_ranks, has_process_group
 from reshuffle.torch._ranks import Ranks
 
 T = TypeVar("T")
@@ -104,7 +104,8 @@ class Board:
         """Keeps no reference to the group's store, whose file or port must go when the group is destroyed."""
         if dist.group.WORLD is None or self._world() is not dist.group.WORLD:
             raise Error("this stream's process group has been destroyed; make a new dataset and stream")
-        return self._own_connection or _default_store()
+        store = self._own_connection or _default_store()
+        return TimedStore(store, store.timeout.total_seconds())
 
 
 class Wait:
