@@ -17,8 +17,9 @@ impl Master {
                     return self.director.answer_and_close(now, link, answer, out);
                 }
                 match *role {
-                    // It would refuse every order.
+                    // It would refuse every order. But it lives, and will call again.
                     RoleInfo::Worker(_) if !self.council.hear_claimed_term(Some(&name), term_seen) => {
+                        self.director.forgive_silence(now, &name);
                         out.close(link)
                     }
                     RoleInfo::Worker(mut info) => {
@@ -38,12 +39,12 @@ impl Master {
                 self.take_request(now, link, Wish::TakeIn { joining, returning }, out)
             }
             ToMaster::Init => self.take_request(now, link, Wish::Init, out),
-            ToMaster::AskCorpus { job, name, problem }
+            ToMaster::AskCorpus { job, name, selection, problem }
                 if self.council.objection_to_name(job.as_ref(), None).is_none() =>
             {
                 // An idle standby's settings are only those that it would found a job with.
                 let corpus = self.council.current().map(|record| record.payload.spec.corpus);
-                self.director.answer_waiting_sender(now, link, (name, problem), corpus, out)
+                self.director.answer_waiting_sender(now, link, (name, problem), &selection, corpus, out)
             }
             ToMaster::AskStatus => self.director.order(link, Order::Status(Box::new(self.status(now))), out),
             ToMaster::AskStanding => {

@@ -64,7 +64,7 @@ impl GridSpec {
     pub const VERSION: u32 = 1;
     pub const MAX_READERS: u32 = 1 << 20;
     pub const MAX_ROUNDS: u32 = 1024;
-    pub const MAX_SOURCES: usize = 1024;
+    pub const MAX_SOURCES: usize = 64;
     pub const MAX_SAMPLES: u64 = 16_000_000_000;
     /// Bounds the tables of bands and steps.
     pub const MAX_STEPS: u64 = 1 << 27;
@@ -105,6 +105,16 @@ impl GridSpec {
     pub fn check_workers(&self, workers: u32) -> Result<(), GridError> {
         let readers = self.readers;
         if workers <= readers { Ok(()) } else { Err(GridError::TooManyWorkers { readers, workers }) }
+    }
+
+    /// No epoch has more steps. One has fewer, by up to one for each lot, if a weight is not whole.
+    pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
+        let steps = |weight: Weight, lot: Range<SampleId>| {
+            let rows = (lot.end - lot.start).div_ceil(self.readers.into());
+            (rows * u64::from(weight.0)).div_ceil(Weight::ONE.0.into())
+        };
+        let sources = self.sources_of(sizes).into_iter();
+        sources.flat_map(|(it, ids)| cut_into_lots(ids).map(move |lot| steps(it.weight, lot))).sum()
     }
 
     /// Each source with its ids. There is at least one.
