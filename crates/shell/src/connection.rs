@@ -1,128 +1,84 @@
-//! One link: a stream, the message that is arriving on it, and the bytes that wait to be sent.
+//! One link: a stream, the messages that arrive on it, and the bytes that wait to be sent.
 
-use std::{io, net::IpAddr, time::Duration};
+use std::{io, net::IpAddr, sync::Arc};
 
-use bytes::Bytes;
 use reshuffle_node::Time;
 use reshuffle_wire::access::Role;
 
-use crate::{
-    incoming::{Buffers, Incoming},
-    outgoing::Outgoing,
-    stream::Stream,
-};
-
-/// A message trickles once it has not grown by this much in this time, which is about 100 kbit/s.
-const STEP_BYTES: usize = 64 << 10;
-const STEP_MAY_TAKE: Duration = Duration::from_secs(5);
+use crate::{outgoing::Outgoing, reader::Reader, stream::Stream};
 
 pub struct Connection {
-    phase: Phase,
+    /// Absent while the host name is being looked up. Messages can already be queued.
+    pub stream: Option<Arc<dyn Stream>>,
     /// This node opened it, rather than the peer.
     pub is_dialled: bool,
     /// The machine that it was dialled to, once that is known.
     pub host: Option<IpAddr>,
     /// It was accepted by the listener for workers.
     pub is_from_peer: bool,
-    pub incoming: Incoming,
+    pub reader: Reader,
     pub outgoing: Outgoing,
-    /// A whole message has come, so the machine has had the chance to hang up on a bad peer.
-    pub has_spoken: bool,
-    /// When the message that is arriving now began, if one is.
-    pub message_began_at: Time,
-    /// When that message last grew by a step.
-    message_grew_at: Time,
-}
-
-enum Phase {
-    /// The host name is being looked up. Messages can already be queued.
-    Resolving,
-    Open(Box<dyn Stream>),
 }
 
 impl Connection {
-    pub fn accepted(stream: Box<dyn Stream>) -> Self {
-        Self::new(Phase::Open(stream), false)
+    pub fn accepted(stream: Arc<dyn Stream>) -> Self {
+        Self::new(Some(stream), false)
     }
 
     /// A link that this node dials. It has no stream until [`Self::open`].
     pub fn dialled() -> Self {
-        Self::new(Phase::Resolving, true)
+        Self::new(None, true)
     }
 
-    fn new(phase: Phase, is_dialled: bool) -> Self {
-        Self {
-            phase,
-            is_dialled,
-            host: None,
-            is_from_peer: false,
-            incoming: Incoming::default(),
-            outgoing: Outgoing::default(),
-            has_spoken: false,
-            message_began_at: Time::ZERO,
-            message_grew_at: Time::ZERO,
-        }
+    fn new(stream: Option<Arc<dyn Stream>>, is_dialled: bool) -> Self {
+        let (reader, outgoing) = Default::default();
+        Self { stream, is_dialled, host: None, is_from_peer: false, reader, outgoing }
     }
 
-    pub fn open(&mut self, host: IpAddr, stream: Box<dyn Stream>) {
-        assert!(matches!(self.phase, Phase::Resolving), "a link is connected only once");
-        (self.phase, self.host) = (Phase::Open(stream), Some(host));
+    pub fn open(&mut self, host: IpAddr, stream: Arc<dyn Stream>) {
+        assert!(self.stream.is_none(), "a link is connected only once");
+        (self.stream, self.host) = (Some(stream), Some(host));
     }
 
     pub fn is_handshaking(&self) -> bool {
-        matches!(&self.phase, Phase::Open(stream) if stream.is_handshaking())
+        self.stream.as_ref().is_some_and(|stream| stream.is_handshaking())
     }
 
     /// As [`Stream::caller`].
     pub fn caller(&self) -> Option<Role> {
-        match &self.phase {
-            Phase::Resolving => None,
-            Phase::Open(stream) => stream.caller(),
-        }
+        self.stream.as_ref()?.caller()
     }
 
-    /// As [`Incoming::read`].
-    pub fn read(
-        &mut self,
-        now: Time,
-        budget: usize,
-        buffers: &mut Buffers,
-        messages: &mut Vec<Bytes>,
-    ) -> io::Result<bool> {
-        let Phase::Open(stream) = &mut self.phase else { return Ok(false) };
-        let steps = self.incoming.arrived_bytes() / STEP_BYTES;
-        let outcome = self.incoming.read(&mut **stream, budget, buffers, messages);
-        if self.incoming.arrived_bytes() / STEP_BYTES > steps {
-            self.message_grew_at = now;
-        }
-        outcome
-    }
-
-    /// How much has come of the message that is arriving, unless there is none or it trickles.
-    pub fn arriving_bytes(&self, now: Time) -> Option<usize> {
-        let keeps_up = now < self.message_began_at.max(self.message_grew_at) + STEP_MAY_TAKE;
-        (keeps_up && self.incoming.unfinished_bytes() > 0).then(|| self.incoming.arrived_bytes())
-    }
-
-    /// As [`Outgoing::flush`].
+    /// Writes as much as the stream takes, unless a thread is doing so.
     pub fn flush(&mut self, now: Time) -> io::Result<()> {
-        match &mut self.phase {
-            Phase::Resolving => Ok(()),
-            Phase::Open(stream) => self.outgoing.flush(now, &mut **stream),
-        }
+        let writer = self.stream.as_ref().and_then(|stream| self.outgoing.writer(stream));
+        writer.map_or(Ok(()), |writer| writer.write(now, usize::MAX).map(drop))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use mio::net::UnixStream;
     use reshuffle_wire::message::LENGTH_BYTES;
 
     use super::*;
+    use crate::incoming::Buffers;
 
     fn pair() -> (Connection, Connection) {
         let (left, right) = UnixStream::pair().unwrap();
-        (Connection::accepted(Box::new(left)), Connection::accepted(Box::new(right)))
+        (Connection::accepted(Arc::new(left)), Connection::accepted(Arc::new(right)))
+    }
+
+    fn read(
+        end: &mut Connection,
+        now: Time,
+        budget: usize,
+        buffers: &mut Buffers,
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
+        end.reader.read(now, &**end.stream.as_ref().unwrap(), budget, buffers);
+        end.reader.take_messages(messages)
     }
 
     #[test]
@@ -133,13 +89,13 @@ mod tests {
             Bytes::from([&size.to_le_bytes()[..], &vec![size as u8; size as usize]].concat())
         });
         for message in &sent {
-            left.outgoing.push(Time::ZERO, message.clone()).unwrap();
+            left.outgoing.push(Time::ZERO, [message.clone()]).unwrap();
         }
         let (mut received, mut buffers) = (Vec::new(), Buffers::default());
         while received.len() < sent.len() {
             left.outgoing.unblock();
             left.flush(Time::ZERO).unwrap();
-            right.read(Time::ZERO, 10_000, &mut buffers, &mut received).unwrap();
+            read(&mut right, Time::ZERO, 10_000, &mut buffers, &mut received).unwrap();
         }
         assert!(sent.iter().zip(&received).all(|(sent, body)| sent[LENGTH_BYTES..] == body[..]));
     }
@@ -147,13 +103,13 @@ mod tests {
     /// For how many seconds, of a minute at most, a long message is a sign of life if so much of it comes in each.
     fn seconds_alive(bytes_a_second: usize) -> u64 {
         let (mut left, mut right) = pair();
-        left.outgoing.push(Time::ZERO, Bytes::copy_from_slice(&4_000_000_u32.to_le_bytes())).unwrap();
+        left.outgoing.push(Time::ZERO, [Bytes::copy_from_slice(&4_000_000_u32.to_le_bytes())]).unwrap();
         let is_alive = |&second: &u64| {
             let now = Time::from_secs(second);
-            left.outgoing.push(now, vec![0; bytes_a_second].into()).unwrap();
+            left.outgoing.push(now, [vec![0; bytes_a_second].into()]).unwrap();
             left.flush(now).unwrap();
-            right.read(now, usize::MAX, &mut Buffers::default(), &mut Vec::new()).unwrap();
-            right.arriving_bytes(now).is_some()
+            read(&mut right, now, usize::MAX, &mut Buffers::default(), &mut Vec::new()).unwrap();
+            right.reader.arriving_bytes(now).is_some()
         };
         (0..60).take_while(is_alive).count() as u64
     }
@@ -166,8 +122,8 @@ mod tests {
     #[test]
     fn an_absurd_length_breaks_the_link() {
         let (mut left, mut right) = pair();
-        left.outgoing.push(Time::ZERO, Bytes::from_static(&[0xff; 8])).unwrap();
+        left.outgoing.push(Time::ZERO, [Bytes::from_static(&[0xff; 8])]).unwrap();
         left.flush(Time::ZERO).unwrap();
-        assert!(right.read(Time::ZERO, 100, &mut Buffers::default(), &mut Vec::new()).is_err());
+        assert!(read(&mut right, Time::ZERO, 100, &mut Buffers::default(), &mut Vec::new()).is_err());
     }
 }

@@ -13,8 +13,10 @@ use crate::stream::{Stream, is_not_ready};
 const SCRATCH_BYTES: usize = 64 << 10;
 /// Longer messages are read straight into their own buffers, and shorter ones many at a time.
 const SHORT_BYTES: usize = 4096;
+/// A window's worth of messages comes back whenever a stream pauses, and any that were freed would be faulted in anew.
+const IDLE_BUFFER_BYTES: usize = 64 << 20;
 
-/// The memory that all of a node's links share for reading.
+/// The memory that one thread reads all links with.
 pub struct Buffers {
     scratch: Vec<u8>,
     pool: Pool,
@@ -22,7 +24,17 @@ pub struct Buffers {
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { scratch: vec![0; SCRATCH_BYTES], pool: Pool::default() }
+        Self::sharing(Pool::keeping(IDLE_BUFFER_BYTES))
+    }
+}
+
+impl Buffers {
+    pub fn sharing(pool: Pool) -> Self {
+        Self { scratch: vec![0; SCRATCH_BYTES], pool }
+    }
+
+    pub fn pool(&self) -> Pool {
+        self.pool.clone()
     }
 }
 
@@ -54,7 +66,7 @@ impl Incoming {
     /// error are still added.
     pub fn read(
         &mut self,
-        stream: &mut dyn Stream,
+        stream: &dyn Stream,
         mut budget: usize,
         buffers: &mut Buffers,
         messages: &mut Vec<Bytes>,
@@ -70,7 +82,7 @@ impl Incoming {
                         return Ok(false);
                     }
                 }
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => break,
                 Err(error) => return Err(error),
             }
         }
@@ -83,7 +95,7 @@ impl Incoming {
 
     /// Asks not to be woken until the rest of a long message has come, since waking for each packet costs
     /// both ends more than copying it. Returns whether fewer bytes are awaited than before.
-    fn await_rest(&mut self, stream: &mut dyn Stream) -> io::Result<bool> {
+    fn await_rest(&mut self, stream: &dyn Stream) -> io::Result<bool> {
         let lacking = Some(self.gap().len()).filter(|&bytes| bytes > SCRATCH_BYTES).unwrap_or(0);
         let before = std::mem::replace(&mut self.awaited_bytes, lacking);
         if lacking != before {
@@ -95,12 +107,12 @@ impl Incoming {
     /// Makes one read, and returns how many bytes it brought.
     fn read_once(
         &mut self,
-        stream: &mut dyn Stream,
+        stream: &dyn Stream,
         Buffers { scratch, pool }: &mut Buffers,
         messages: &mut Vec<Bytes>,
     ) -> io::Result<usize> {
         if self.is_long() {
-            let bytes = stream.read(self.gap())?;
+            let bytes = stream.receive(self.gap())?;
             if let Some(message) = self.advance(bytes, pool)? {
                 self.expects_long = message.len() > SCRATCH_BYTES;
                 messages.push(message);
@@ -108,7 +120,7 @@ impl Incoming {
             return Ok(bytes);
         }
         let limit = if self.expects_long { SHORT_BYTES } else { SCRATCH_BYTES };
-        let bytes = stream.read(&mut scratch[..limit])?;
+        let bytes = stream.receive(&mut scratch[..limit])?;
         self.expects_long = false;
         let mut fresh = &scratch[..bytes];
         while !fresh.is_empty() {

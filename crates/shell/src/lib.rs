@@ -2,7 +2,8 @@
 //!
 //! [`Network`] is the event loop, and the place to start. Under it, `links` holds every `connection` and
 //! keeps the `bounds`. A connection is a `stream`, which [`security`] may wrap in TLS, with its `incoming`
-//! and `outgoing` bytes. A master's record is kept by a [`ledger`].
+//! and `outgoing` bytes. While payload flows fast, `socket_threads` move those.
+//! A master's record is kept by a [`ledger`].
 
 mod bounds;
 mod connection;
@@ -15,12 +16,19 @@ pub mod multicast;
 mod network;
 pub mod operator;
 mod outgoing;
+mod reader;
 mod resolver;
 pub mod security;
 mod sender_threads;
 mod socket;
+mod socket_threads;
 mod stream;
 
 pub use disk_threads::DiskThreads;
 pub use network::{InterfaceOptions, Network};
 pub use sender_threads::SenderThreads;
+
+/// A panic on any thread ends the node, so a poisoned lock needs no care.
+fn lock<T: ?Sized>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,11 +1,11 @@
 //! All the links of a node: which can be read, which have bytes to write, and which have broken. Also keeps
 //! the bounds that hold over all of them, by breaking the links that exceed one.
 
-use std::{collections::BTreeSet, io, net::IpAddr};
+use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc};
 
 use bytes::Bytes;
 use indexmap::IndexSet;
-use mio::event::Event;
+use mio::{Waker, event::Event};
 use reshuffle_node::{LinkId, Memory, Time};
 use reshuffle_wire::access::Role;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -14,13 +14,15 @@ use crate::{
     bounds::{HandshakeBound, UnfinishedBound, UnsentBound},
     connection::Connection,
     incoming::Buffers,
+    socket_threads::{Job, Report, SocketThreads},
     stream::Stream,
 };
 
 /// What one link may bring in before the other links, and the machine's timers, have their turn.
 const READ_BYTES_PER_TURN: usize = 512 << 10;
+/// A shorter write costs the loop no more than waking a thread would.
+const LEAST_BYTES_FOR_A_THREAD: usize = 16 << 10;
 
-#[derive(Default)]
 pub struct Links {
     connections: FxHashMap<LinkId, Connection>,
     readable: BTreeSet<LinkId>,
@@ -29,6 +31,7 @@ pub struct Links {
     /// Closed by an error that the machine has yet to hear of.
     broken: Vec<(LinkId, io::Error)>,
     buffers: Buffers,
+    threads: SocketThreads,
     handshakes: HandshakeBound,
     unfinished: UnfinishedBound,
     unsent: UnsentBound,
@@ -36,6 +39,24 @@ pub struct Links {
 }
 
 impl Links {
+    pub fn new(waker: Arc<Waker>) -> Self {
+        let (connections, readable, unflushed, broken, handshakes, unfinished, unsent) = Default::default();
+        let buffers = Buffers::default();
+        let threads = SocketThreads::new(waker, buffers.pool());
+        Self {
+            connections,
+            readable,
+            unflushed,
+            broken,
+            buffers,
+            threads,
+            handshakes,
+            unfinished,
+            unsent,
+            has_reached_a_peer: false,
+        }
+    }
+
     pub fn limit_memory(&mut self, memory: Memory) {
         self.unsent = UnsentBound::within(memory);
     }
@@ -77,7 +98,7 @@ impl Links {
         self.handshakes.next_deadline()
     }
 
-    pub fn add_accepted(&mut self, now: Time, link: LinkId, stream: Box<dyn Stream>, is_from_peer: bool) {
+    pub fn add_accepted(&mut self, now: Time, link: LinkId, stream: Arc<dyn Stream>, is_from_peer: bool) {
         if stream.is_handshaking() {
             self.handshakes.start(link, now);
         }
@@ -97,7 +118,7 @@ impl Links {
     }
 
     /// Gives a dialled link its stream. The poll reports when that has connected.
-    pub fn open(&mut self, link: LinkId, host: IpAddr, stream: Box<dyn Stream>) {
+    pub fn open(&mut self, link: LinkId, host: IpAddr, stream: Arc<dyn Stream>) {
         self.connections.get_mut(&link).expect("a closed link is not connected").open(host, stream);
         self.unflushed.insert(link);
     }
@@ -106,6 +127,7 @@ impl Links {
     pub fn note_event(&mut self, link: LinkId, event: &Event) {
         let Some(connection) = self.connections.get_mut(&link) else { return };
         if event.is_readable() || event.is_read_closed() || event.is_error() {
+            connection.reader.note_readable();
             self.readable.insert(link);
         }
         if event.is_writable() && connection.outgoing.unblock() {
@@ -120,23 +142,58 @@ impl Links {
 
     /// Has every link read on which a message is unfinished. The poll is silent until much more of that has come.
     pub fn look_at_unfinished(&mut self) {
-        let unfinished = self.connections.iter().filter(|(_, it)| it.incoming.unfinished_bytes() > 0);
-        self.readable.extend(unfinished.map(|(&link, _)| link));
+        for (&link, connection) in self.connections.iter().filter(|(_, it)| it.reader.unfinished_bytes() > 0)
+        {
+            connection.reader.note_readable();
+            self.readable.insert(link);
+        }
     }
 
-    /// As [`Connection::arriving_bytes`].
+    /// As [`Reader::arriving_bytes`](crate::reader::Reader::arriving_bytes).
     pub fn arriving_bytes(&self, now: Time, link: LinkId) -> Option<usize> {
-        self.connections.get(&link)?.arriving_bytes(now)
+        self.connections.get(&link)?.reader.arriving_bytes(now)
     }
 
-    /// Reads one turn's worth from a link. Whole messages are added to `messages` even if an error follows
-    /// them. The caller passes that error to [`Self::fail`] once it has dealt with them.
-    pub fn read(&mut self, now: Time, link: LinkId, messages: &mut Vec<Bytes>) -> io::Result<()> {
+    /// Takes in what the threads have read, and how their work has ended.
+    pub fn hear_from_threads(&mut self, now: Time) {
+        while let Some((link, report)) = self.threads.next_report() {
+            let Some(connection) = self.connections.get_mut(&link) else { continue };
+            match report {
+                Report::Read(messages, ended) => {
+                    self.unfinished.add(connection.reader.take_in(now, messages, ended));
+                    self.readable.insert(link);
+                }
+                Report::WriteFailed(error) => self.note_write_error(link, error),
+            }
+        }
+    }
+
+    /// Reads one turn's worth from a link, or has a thread do so if `may_lend`. Whole messages are added to
+    /// `messages` even if an error follows them. The caller passes that error to [`Self::fail`] once it has dealt
+    /// with them.
+    pub fn read(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        may_lend: bool,
+        messages: &mut Vec<Bytes>,
+    ) -> io::Result<()> {
         assert!(messages.is_empty(), "the last link's messages have been dealt with");
         let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };
         let was_handshaking = connection.is_handshaking();
-        let was_between_messages = connection.incoming.unfinished_bytes() == 0;
-        let outcome = connection.read(now, READ_BYTES_PER_TURN, &mut self.buffers, messages);
+        let reader = &mut connection.reader;
+        if let Some(stream) = connection.stream.as_ref().filter(|_| reader.can_read()) {
+            if may_lend && reader.brings_much() && self.threads.take_reads(now) {
+                self.threads.start(link, Job::Read(reader.lend(stream.clone())));
+            } else {
+                self.unfinished.add(reader.read(now, &**stream, READ_BYTES_PER_TURN, &mut self.buffers));
+            }
+        }
+        let outcome = reader.take_messages(messages);
+        self.threads.count_traffic(now, messages.iter().map(|message| message.len()).sum());
+        if !reader.can_read() || connection.stream.is_none() {
+            self.readable.remove(&link);
+        }
         if was_handshaking {
             // The handshake may have more to send, or may have ended and let the queued messages go.
             connection.outgoing.unblock();
@@ -146,19 +203,8 @@ impl Links {
                 self.has_reached_a_peer = true;
             }
         }
-        if !messages.is_empty() {
-            connection.has_spoken = true;
-            self.has_reached_a_peer |= connection.is_dialled;
-        }
-        if was_between_messages || !messages.is_empty() {
-            connection.message_began_at = now;
-            self.unfinished.add(connection.incoming.unfinished_bytes());
-        }
-        let has_more = outcome?;
-        if !has_more {
-            self.readable.remove(&link);
-        }
-        Ok(())
+        self.has_reached_a_peer |= connection.is_dialled && !messages.is_empty();
+        outcome
     }
 
     /// Breaks links until the memory that unfinished messages hold is within its bound.
@@ -173,14 +219,9 @@ impl Links {
     /// The bounds are checked here and not once a turn, since one turn can bring a hundred thousand questions.
     pub fn send(&mut self, now: Time, link: LinkId, pieces: impl IntoIterator<Item = Bytes>) -> usize {
         let Some(connection) = self.connections.get_mut(&link) else { return 0 };
-        let mut bytes = 0;
-        for piece in pieces {
-            bytes += piece.len();
-            if let Err(error) = connection.outgoing.push(now, piece) {
-                self.fail(link, error);
-                return 0;
-            }
-        }
+        let pushed = connection.outgoing.push(now, pieces);
+        let Ok(bytes) = pushed.map_err(|error| self.fail(link, error)) else { return 0 };
+        self.threads.count_traffic(now, bytes);
         self.unflushed.insert(link);
         self.unsent.add(bytes);
         for link in self.unsent.excess_links(&self.connections) {
@@ -192,14 +233,30 @@ impl Links {
     /// Writes to every link that has bytes waiting and room for them.
     pub fn flush(&mut self, now: Time) {
         for link in std::mem::take(&mut self.unflushed) {
-            let Some(connection) = self.connections.get_mut(&link) else { continue };
-            let Err(error) = connection.flush(now) else { continue };
-            if matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset) {
-                // Read to the end first: the peer may have sent a refusal before it hung up.
-                self.readable.insert(link);
-            } else {
-                self.fail(link, error);
+            let Some(Connection { stream: Some(stream), outgoing, .. }) = self.connections.get(&link) else {
+                continue;
+            };
+            let Some(writer) = outgoing.writer(stream) else { continue };
+            if self.threads.are_wanted(now)
+                && outgoing.unsent_bytes() >= LEAST_BYTES_FOR_A_THREAD
+                && !stream.is_handshaking()
+            {
+                self.threads.start(link, Job::Write(writer, now));
+            } else if let Err(error) = writer.write(now, usize::MAX) {
+                self.note_write_error(link, error);
             }
+        }
+    }
+
+    fn note_write_error(&mut self, link: LinkId, error: io::Error) {
+        let is_hung_up = matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset);
+        match self.connections.get(&link) {
+            // Read to the end first: the peer may have sent a refusal before it hung up.
+            Some(connection) if is_hung_up => {
+                connection.reader.note_readable();
+                self.readable.insert(link);
+            }
+            _ => self.fail(link, error),
         }
     }
 
@@ -214,14 +271,15 @@ impl Links {
     /// Sends a last message if the socket takes it at once, and breaks the link.
     pub fn refuse(&mut self, now: Time, link: LinkId, message: Bytes, error: io::Error) {
         if let Some(connection) = self.connections.get_mut(&link) {
-            _ = connection.outgoing.push(now, message).and_then(|()| connection.flush(now));
+            _ = connection.outgoing.push(now, [message]).and_then(|_| connection.flush(now));
         }
         self.fail(link, error);
     }
 
     /// Closes the link, unless it is closed already, and keeps the error for [`Self::pop_broken`].
     pub fn fail(&mut self, link: LinkId, error: io::Error) {
-        if self.remove(link).is_some() {
+        if let Some(connection) = self.remove(link) {
+            connection.outgoing.abandon();
             self.broken.push((link, error));
         }
     }

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::{IpAddr, SocketAddr, UdpSocket},
+    os::fd::AsRawFd,
     path::Path,
     sync::Arc,
     thread,
@@ -11,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
 use reshuffle_wire::{
     access::Role,
@@ -107,7 +108,7 @@ impl Network {
             mismatches: BTreeSet::new(),
             fatal_mismatches: 1,
             resolver: Resolver::new(waker.clone()),
-            links: Links::default(),
+            links: Links::new(waker.clone()),
             multicast: None,
             multicast_socket: None,
             interface_options: InterfaceOptions::default(),
@@ -305,9 +306,9 @@ impl Network {
         true
     }
 
-    fn register(&self, link: LinkId, mut stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+    fn register(&self, link: LinkId, stream: Arc<dyn Stream>) -> io::Result<Arc<dyn Stream>> {
         let (token, interest) = (Token(link.0 as usize), Interest::READABLE | Interest::WRITABLE);
-        self.poll.registry().register(stream.source(), token, interest)?;
+        self.poll.registry().register(&mut SourceFd(&stream.as_fd().as_raw_fd()), token, interest)?;
         Ok(stream)
     }
 
@@ -336,11 +337,13 @@ impl Network {
             self.links.look_at_unfinished();
         }
         let mut messages = Vec::new();
+        self.links.hear_from_threads(now);
         for link in self.links.readable() {
             if !machine.reads_from(link) {
                 continue;
             }
-            let outcome = self.links.read(now, link, &mut messages);
+            // To tell of parts the loop must read for itself. So it also does after any pause, before timers fire.
+            let outcome = self.links.read(now, link, !tells_of_parts, &mut messages);
             for body in messages.drain(..) {
                 self.deliver(machine, now, link, body)?;
             }

@@ -1,6 +1,6 @@
 //! Listens on, accepts and dials sockets.
 
-use std::{fs, io, net::SocketAddr, path::Path, time::Duration};
+use std::{fs, io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use mio::{
     event::Source,
@@ -61,10 +61,10 @@ impl Listener {
         }
     }
 
-    pub fn accept(&self, security: &Security) -> io::Result<Box<dyn Stream>> {
+    pub fn accept(&self, security: &Security) -> io::Result<Arc<dyn Stream>> {
         match self {
             Self::Tcp(listener) => security.accepted(with_options(listener.accept()?.0)?),
-            Self::Unix(listener) => Ok(Box::new(listener.accept()?.0)),
+            Self::Unix(listener) => Ok(Arc::new(listener.accept()?.0)),
         }
     }
 }
@@ -76,7 +76,7 @@ pub fn connect(
     address: SocketAddr,
     mtu: Option<u16>,
     security: &Security,
-) -> io::Result<Box<dyn Stream>> {
+) -> io::Result<Arc<dyn Stream>> {
     security.permit(address)?;
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     if let Some(mtu) = mtu {

@@ -1,23 +1,28 @@
 //! What the event loop needs from a socket, with or without TLS.
 
 use std::{
-    io::{self, Read, Write},
-    os::fd::AsRawFd,
+    io::{self, IoSlice, Read, Write},
+    os::fd::{AsFd, AsRawFd},
 };
 
-use mio::{
-    event::Source,
-    net::{TcpStream, UnixStream},
-};
+use mio::net::{TcpStream, UnixStream};
 use reshuffle_wire::access::Role;
 
 /// Bounds [`Stream::wake_after`], since the kernel grows a socket's buffer to hold what is awaited.
 const MAX_AWAITED_BYTES: usize = 2 << 20;
 
-/// A non-blocking stream of bytes.
-pub trait Stream: Read + Write + Send {
-    /// The socket to register with the poll.
-    fn source(&mut self) -> &mut dyn Source;
+/// A non-blocking stream of bytes. One thread may receive while another sends.
+pub trait Stream: AsFd + Send + Sync {
+    /// As [`Read::read`].
+    fn receive(&self, into: &mut [u8]) -> io::Result<usize>;
+
+    /// As [`Write::write_vectored`].
+    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize>;
+
+    /// Writes what TLS has taken, and the socket had no room for.
+    fn send_buffered(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Whether the TLS handshake is still under way. Until it ends nothing can be written, and reading
     /// moves it on.
@@ -31,7 +36,7 @@ pub trait Stream: Read + Write + Send {
     }
 
     /// Keeps the poll silent until this many bytes can be read, or the stream ends. With 0, any will do.
-    fn wake_after(&mut self, _bytes: usize) -> io::Result<()> {
+    fn wake_after(&self, _bytes: usize) -> io::Result<()> {
         Ok(())
     }
 }
@@ -42,12 +47,16 @@ pub fn is_not_ready(error: &io::Error) -> bool {
 }
 
 impl Stream for TcpStream {
-    fn source(&mut self) -> &mut dyn Source {
-        self
+    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
+        Read::read(&mut &*self, into)
+    }
+
+    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize> {
+        Write::write_vectored(&mut &*self, pieces)
     }
 
     /// Sets the socket's low-water mark. The kernel still wakes the poll if its buffer or window runs out.
-    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+    fn wake_after(&self, bytes: usize) -> io::Result<()> {
         let mark = bytes.clamp(1, MAX_AWAITED_BYTES) as libc::c_int;
         let (value, size) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
         // SAFETY: the descriptor is open, and `value` points to `size` bytes that outlive the call.
@@ -60,7 +69,11 @@ impl Stream for TcpStream {
 }
 
 impl Stream for UnixStream {
-    fn source(&mut self) -> &mut dyn Source {
-        self
+    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
+        Read::read(&mut &*self, into)
+    }
+
+    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize> {
+        Write::write_vectored(&mut &*self, pieces)
     }
 }

@@ -33,11 +33,11 @@ impl UnfinishedBound {
         }
         self.uncounted_bytes = 0;
         let unfinished =
-            connections.iter().filter(|(_, connection)| connection.incoming.unfinished_bytes() > 0);
+            connections.iter().filter(|(_, connection)| connection.reader.unfinished_bytes() > 0);
         let (mut later, mut first): (Vec<_>, Vec<_>) =
-            unfinished.partition(|(_, connection)| connection.has_spoken);
-        first.sort_unstable_by_key(|(_, connection)| connection.incoming.unfinished_bytes());
-        later.sort_unstable_by_key(|(_, connection)| Reverse(connection.message_began_at));
+            unfinished.partition(|(_, connection)| connection.reader.has_spoken());
+        first.sort_unstable_by_key(|(_, connection)| connection.reader.unfinished_bytes());
+        later.sort_unstable_by_key(|(_, connection)| Reverse(connection.reader.message_began_at()));
         [beyond(&first, MAX_FIRST_MESSAGE_BYTES), beyond(&later, MAX_LATER_MESSAGE_BYTES)].concat()
     }
 }
@@ -46,7 +46,7 @@ impl UnfinishedBound {
 fn beyond(links: &[(&LinkId, &Connection)], limit_bytes: usize) -> Vec<LinkId> {
     let (mut total_bytes, mut excess) = (0, Vec::new());
     for &(&link, connection) in links {
-        total_bytes += connection.incoming.unfinished_bytes();
+        total_bytes += connection.reader.unfinished_bytes();
         if total_bytes > limit_bytes {
             excess.push(link);
         }

@@ -46,10 +46,10 @@ impl UnsentBound {
             return Vec::new();
         }
         // Rank the links from the most worth keeping, and find how many of them fit.
-        queues.sort_unstable_by_key(|(_, queue)| (Reverse(queue.progress_at()), queue.unsent_bytes()));
+        queues.sort_by_cached_key(|(_, queue)| (Reverse(queue.progress_at()), queue.unsent_bytes()));
         let mut pieces = Vec::new();
         for (rank, (_, queue)) in queues.iter().enumerate() {
-            pieces.extend(queue.memory_ranges().map(|addresses| (rank, addresses)));
+            pieces.extend(queue.memory_ranges().into_iter().map(|addresses| (rank, addresses)));
         }
         pieces.sort_unstable_by_key(|(_, addresses)| addresses.start);
         let fits_up_to = |&last: &usize| {

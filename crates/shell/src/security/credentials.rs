@@ -160,6 +160,7 @@ fn configure(
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate], key)?;
     client.resumption = Resumption::disabled();
+    (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
     Ok((client, server))
 }
 

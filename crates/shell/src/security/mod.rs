@@ -10,6 +10,7 @@ use std::{
     io::{self, Read, Write},
     net::SocketAddr,
     os::fd::AsFd,
+    sync::Arc,
     time::Duration,
 };
 
@@ -87,11 +88,11 @@ impl Security {
     }
 
     /// Wraps a socket that a listener has accepted.
-    pub(crate) fn accepted(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub(crate) fn accepted(&self, socket: TcpStream) -> io::Result<Arc<dyn Stream>> {
         Ok(match self {
             Self::Mutual(credentials) => {
                 SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_CIPHERTEXT_BYTES)?;
-                Box::new(Tls::accept(socket, credentials)?)
+                Arc::new(Tls::accept(socket, credentials)?)
             }
             Self::Loopback => {
                 if let Err(error) = same_user::check_caller(&socket) {
@@ -100,18 +101,18 @@ impl Security {
                     }
                     return Err(error);
                 }
-                Box::new(Plain::new(socket))
+                Arc::new(Plain::new(socket))
             }
-            Self::Insecure => Box::new(Plain::new(socket)),
+            Self::Insecure => Arc::new(Plain::new(socket)),
         })
     }
 
     /// Wraps a socket that is connecting.
-    pub(crate) fn dialled(&self, socket: TcpStream, dial: &Dial) -> io::Result<Box<dyn Stream>> {
+    pub(crate) fn dialled(&self, socket: TcpStream, dial: &Dial) -> io::Result<Arc<dyn Stream>> {
         Ok(match self {
-            Self::Mutual(credentials) => Box::new(Tls::dial(socket, credentials, &dial.address, dial.peer)?),
-            Self::Loopback => Box::new(Dialled::new(socket)),
-            Self::Insecure => Box::new(socket),
+            Self::Mutual(credentials) => Arc::new(Tls::dial(socket, credentials, &dial.address, dial.peer)?),
+            Self::Loopback => Arc::new(Dialled::new(socket)),
+            Self::Insecure => Arc::new(socket),
         })
     }
 
@@ -127,8 +128,8 @@ impl Security {
         }
         let Self::Mutual(credentials) = self else { return Ok(Box::new(socket)) };
         let mut tls = Tls::accept(socket, credentials)?;
-        tls.shake_hands()?;
-        needed.check(tls.caller().expect("the handshake is over")).map_err(SecurityError::Forbidden)?;
+        let caller = tls.shake_hands()?.expect("a caller has a role");
+        needed.check(caller).map_err(SecurityError::Forbidden)?;
         Ok(Box::new(tls))
     }
 

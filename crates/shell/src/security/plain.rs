@@ -1,11 +1,18 @@
 //! The sockets of a node without credentials.
 
-use std::io::{self, IoSlice, Read, Write};
+use std::{
+    io::{self, IoSlice},
+    os::fd::{AsFd, BorrowedFd},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
-use mio::{event::Source, net::TcpStream};
+use mio::net::TcpStream;
 
 use super::same_user;
-use crate::stream::Stream;
+use crate::{lock, stream::Stream};
 
 /// A fatal `protocol_version` alert, which a node with credentials never sends to another.
 const NO_TLS_HERE: [u8; 7] = [21, 3, 3, 0, 2, 2, 70];
@@ -15,12 +22,12 @@ const NO_TLS_HERE: [u8; 7] = [21, 3, 3, 0, 2, 2, 70];
 /// The start of a handshake reads as the length of a long message, so otherwise both ends would wait for ever.
 pub struct Plain {
     socket: TcpStream,
-    has_been_read: bool,
+    has_been_read: AtomicBool,
 }
 
 impl Plain {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, has_been_read: false }
+        Self { socket, has_been_read: AtomicBool::new(false) }
     }
 }
 
@@ -30,37 +37,27 @@ fn is_client_hello(bytes: &[u8]) -> bool {
     u16::from_be_bytes([record_high, record_low]).checked_sub(4) == Some(u16::from_be_bytes([high, low]))
 }
 
-impl Read for Plain {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let bytes = self.socket.read(into)?;
-        if !std::mem::replace(&mut self.has_been_read, true) && is_client_hello(&into[..bytes]) {
-            _ = self.socket.write(&NO_TLS_HERE);
-            return Err(io::Error::other("the peer speaks TLS"));
-        }
-        Ok(bytes)
-    }
-}
-
-impl Write for Plain {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.socket.write(bytes)
-    }
-
-    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        self.socket.write_vectored(pieces)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+impl AsFd for Plain {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
 impl Stream for Plain {
-    fn source(&mut self) -> &mut dyn Source {
-        &mut self.socket
+    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.socket.receive(into)?;
+        if !self.has_been_read.swap(true, Relaxed) && is_client_hello(&into[..bytes]) {
+            _ = self.socket.send(&[IoSlice::new(&NO_TLS_HERE)]);
+            return Err(io::Error::other("the peer speaks TLS"));
+        }
+        Ok(bytes)
     }
 
-    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.socket.send(pieces)
+    }
+
+    fn wake_after(&self, bytes: usize) -> io::Result<()> {
         self.socket.wake_after(bytes)
     }
 }
@@ -68,7 +65,7 @@ impl Stream for Plain {
 /// A socket that was dialled on loopback. No byte passes until the other end is known to be our own user's.
 pub struct Dialled {
     socket: TcpStream,
-    peer: Peer,
+    peer: Mutex<Peer>,
 }
 
 enum Peer {
@@ -80,11 +77,12 @@ enum Peer {
 
 impl Dialled {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, peer: Peer::Unknown }
+        Self { socket, peer: Mutex::new(Peer::Unknown) }
     }
 
-    fn checked(&mut self) -> io::Result<&mut TcpStream> {
-        match self.peer {
+    fn checked(&self) -> io::Result<&TcpStream> {
+        let mut peer = lock(&self.peer);
+        match *peer {
             Peer::Ours => {}
             Peer::Gone => return Err(io::ErrorKind::ConnectionReset.into()),
             Peer::Unknown => {
@@ -92,41 +90,31 @@ impl Dialled {
                     // Tells a connect that is under way from one that has failed.
                     self.socket.peek(&mut [0])?;
                 }
-                self.peer = Peer::Gone;
+                *peer = Peer::Gone;
                 same_user::check_dialled(&self.socket)?;
-                self.peer = Peer::Ours;
+                *peer = Peer::Ours;
             }
         }
-        Ok(&mut self.socket)
+        Ok(&self.socket)
     }
 }
 
-impl Read for Dialled {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.checked()?.read(into)
-    }
-}
-
-impl Write for Dialled {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.checked()?.write(bytes)
-    }
-
-    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        self.checked()?.write_vectored(pieces)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+impl AsFd for Dialled {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
 impl Stream for Dialled {
-    fn source(&mut self) -> &mut dyn Source {
-        &mut self.socket
+    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
+        self.checked()?.receive(into)
     }
 
-    fn wake_after(&mut self, bytes: usize) -> io::Result<()> {
+    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.checked()?.send(pieces)
+    }
+
+    fn wake_after(&self, bytes: usize) -> io::Result<()> {
         self.socket.wake_after(bytes)
     }
 }

@@ -1,0 +1,173 @@
+//! Threads that read and write the links that carry payload, TLS included, while the event loop would be their limit.
+//!
+//! The loop still polls every socket. It hands over one half of a link at a time, until that would block or has had its
+//! turn, so any thread serves any link. Threads start on demand and end when idle: a node with little traffic has none.
+
+use std::{
+    collections::VecDeque,
+    io,
+    num::NonZero,
+    sync::{Arc, Condvar, Mutex},
+    thread,
+    time::Duration,
+};
+
+use mio::Waker;
+use reshuffle_node::{LinkId, Time};
+use reshuffle_wire::pool::Pool;
+
+use crate::{
+    incoming::Buffers,
+    lock,
+    outgoing::Writer,
+    reader::{Ended, Loan},
+};
+
+/// Threads are wanted once so many bytes pass within this time. That is 200 MB/s, or a tenth of a core.
+const BUSY_BYTES: usize = 4 << 20;
+const BUSY_WITHIN: Duration = Duration::from_millis(20);
+const STAYS_BUSY_FOR: Duration = Duration::from_millis(200);
+/// With fewer cores, threads only take turns with the loop and the node's other work.
+const LEAST_CORES: usize = 4;
+const MOST_THREADS: usize = 16;
+const IDLE_THREAD_STAYS: Duration = Duration::from_secs(10);
+/// Bounds the unfinished messages that threads hold, which no other bound counts.
+const MOST_READS: usize = 16;
+/// After so many bytes a link goes to the back of the line.
+const WRITE_BYTES_PER_TURN: usize = 2 << 20;
+
+pub enum Job {
+    Read(Loan),
+    Write(Writer, Time),
+}
+
+pub enum Report {
+    Read(Vec<bytes::Bytes>, Option<Ended>),
+    WriteFailed(io::Error),
+}
+
+pub struct SocketThreads {
+    shared: Arc<Shared>,
+    /// Looked up when threads are first wanted.
+    most_threads: Option<usize>,
+    reads: usize,
+    /// The traffic since that moment.
+    counted_since: Time,
+    counted_bytes: usize,
+    busy_until: Time,
+}
+
+struct Shared {
+    line: Mutex<Line>,
+    has_jobs: Condvar,
+    reports: Mutex<VecDeque<(LinkId, Report)>>,
+    waker: Arc<Waker>,
+    pool: Pool,
+}
+
+/// It has at most two jobs for each link.
+#[derive(Default)]
+struct Line {
+    jobs: VecDeque<(LinkId, Job)>,
+    threads: usize,
+    idle_threads: usize,
+}
+
+impl SocketThreads {
+    pub fn new(waker: Arc<Waker>, pool: Pool) -> Self {
+        let (line, has_jobs, reports) = Default::default();
+        let shared = Arc::new(Shared { line, has_jobs, reports, waker, pool });
+        let (most_threads, reads, counted_since, counted_bytes, busy_until) = Default::default();
+        Self { shared, most_threads, reads, counted_since, counted_bytes, busy_until }
+    }
+
+    /// Counts bytes that were received or queued on any link.
+    pub fn count_traffic(&mut self, now: Time, bytes: usize) {
+        self.counted_bytes += bytes;
+        if self.counted_bytes < BUSY_BYTES {
+            return;
+        }
+        if now < self.counted_since + BUSY_WITHIN && *self.most_threads.get_or_insert_with(most_threads) > 0 {
+            self.busy_until = now + STAYS_BUSY_FOR;
+        }
+        (self.counted_since, self.counted_bytes) = (now, 0);
+    }
+
+    pub fn are_wanted(&self, now: Time) -> bool {
+        now < self.busy_until
+    }
+
+    pub fn take_reads(&self, now: Time) -> bool {
+        self.are_wanted(now) && self.reads < MOST_READS
+    }
+
+    pub fn start(&mut self, link: LinkId, job: Job) {
+        self.reads += usize::from(matches!(job, Job::Read(_)));
+        let mut line = lock(&self.shared.line);
+        line.jobs.push_back((link, job));
+        if line.jobs.len() <= line.idle_threads {
+            drop(line);
+            self.shared.has_jobs.notify_one();
+        } else if Some(line.threads) < self.most_threads {
+            line.threads += 1;
+            drop(line);
+            let shared = self.shared.clone();
+            let work = move || shared.work(IDLE_THREAD_STAYS);
+            if let Err(error) = thread::Builder::new().name("socket".into()).spawn(work) {
+                tracing::warn!(%error, "cannot start a thread for sockets; the event loop does their work");
+                (self.most_threads, self.busy_until) = (Some(0), Time::ZERO);
+                self.shared.work(Duration::ZERO);
+            }
+        }
+    }
+
+    pub fn next_report(&mut self) -> Option<(LinkId, Report)> {
+        let (link, report) = lock(&self.shared.reports).pop_front()?;
+        self.reads -= usize::from(matches!(report, Report::Read(_, Some(_))));
+        Some((link, report))
+    }
+}
+
+fn most_threads() -> usize {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    if cores < LEAST_CORES { 0 } else { cores.min(MOST_THREADS) }
+}
+
+impl Shared {
+    fn work(&self, patience: Duration) {
+        let mut buffers = Buffers::sharing(self.pool.clone());
+        let mut unfinished = None;
+        while let Some((link, job)) = self.next_job(unfinished.take(), patience) {
+            match job {
+                Job::Read(loan) => loan
+                    .read(&mut buffers, |messages, ended| self.report(link, Report::Read(messages, ended))),
+                Job::Write(writer, now) => match writer.write(now, WRITE_BYTES_PER_TURN) {
+                    Ok(writer) => unfinished = writer.map(|writer| (link, Job::Write(writer, now))),
+                    Err(error) => self.report(link, Report::WriteFailed(error)),
+                },
+            }
+        }
+    }
+
+    /// Puts a job back in line, and waits for the first there. Absent if the thread is to end.
+    fn next_job(&self, unfinished: Option<(LinkId, Job)>, patience: Duration) -> Option<(LinkId, Job)> {
+        let mut line = lock(&self.line);
+        line.jobs.extend(unfinished);
+        line.idle_threads += 1;
+        let waited = self.has_jobs.wait_timeout_while(line, patience, |line| line.jobs.is_empty());
+        (line, _) = waited.unwrap_or_else(std::sync::PoisonError::into_inner);
+        line.idle_threads -= 1;
+        line.threads -= usize::from(line.jobs.is_empty());
+        line.jobs.pop_front()
+    }
+
+    fn report(&self, link: LinkId, report: Report) {
+        let mut reports = lock(&self.reports);
+        reports.push_back((link, report));
+        // The loop takes all reports in each turn, so only the first needs to wake it.
+        if reports.len() == 1 {
+            drop(reports);
+            _ = self.waker.wake();
+        }
+    }
+}
