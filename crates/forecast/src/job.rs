@@ -1,6 +1,6 @@
 //! The job that a forecast is asked about.
 
-use reshuffle_plan::{JobSpec, Membership, SampleId, SchemeKind};
+use reshuffle_plan::{JobSpec, Membership, RecordId, SampleId, SchemeKind};
 use reshuffle_wire::key;
 
 use crate::network::{Rates, Transport};
@@ -35,11 +35,12 @@ impl Job<'_> {
 
     /// A slice as a unit of disk.
     pub fn slice_bytes(&self) -> f64 {
-        self.spec.sizes.bytes() as f64 / f64::from(self.members.count())
+        self.spec.epoch_bytes() as f64 / f64::from(self.members.count())
     }
 
     /// The sample's exact size. The profile is asked first, since `sizes` may have to read the manifest.
-    pub(crate) fn size(&self, sample: SampleId) -> u64 {
+    pub(crate) fn size(&self, record: impl Into<RecordId>) -> u64 {
+        let sample = record.into().greatest_sample();
         match self.spec.sizes.bounds(sample) {
             (least, most) if least == most => least,
             _ => (self.sizes)(sample),

@@ -3,6 +3,8 @@
 
 mod bundle;
 mod disk_plan;
+pub mod grid;
+mod ids;
 mod independent;
 mod job;
 mod label;
@@ -26,8 +28,10 @@ mod validation;
 
 pub use bundle::Bundle;
 pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
+use ids::NarrowId;
+pub use ids::{Place, RecordId, SAMPLE_ID_LIMIT, SampleId};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};
-pub use label::{Fingerprint, Label};
+pub use label::{Fingerprint, Label, RecordLabel};
 pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
@@ -42,11 +46,6 @@ pub use scheme::{
 pub use sizes::SizeProfile;
 pub use validation::validation_part;
 
-/// A sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.
-/// Nearby ids have like sizes, which lets a scheme match sizes without a table of the corpus.
-/// A validation split is ranked by itself, after the training samples.
-pub type SampleId = u32;
-
 /// A worker's position in a [`Membership`].
 pub type WorkerIx = u32;
 
@@ -59,6 +58,7 @@ pub fn scheme(spec: &JobSpec, members: &Membership) -> Box<dyn Scheme> {
         SchemeKind::Uncoded => Box::new(uncoded::Uncoded::new(spec, members)),
         SchemeKind::Lookahead => Box::new(lookahead::Lookahead::new(spec, members)),
         SchemeKind::Ring => Box::new(ring::RingScheme::new(spec, members)),
+        SchemeKind::Grid => unreachable!("no node takes a job with readers"),
     }
 }
 
@@ -70,7 +70,7 @@ pub fn first_restarts(spec: &JobSpec) -> Vec<Epoch> {
 /// In so many epochs the scheme sends every sample once.
 pub fn cycle_epochs(spec: &JobSpec, members: &Membership) -> u32 {
     match spec.scheme {
-        SchemeKind::Structured | SchemeKind::Uncoded => 1,
+        SchemeKind::Structured | SchemeKind::Uncoded | SchemeKind::Grid => 1,
         SchemeKind::Lookahead => lookahead::Lookahead::new(spec, members).longest_window(),
         SchemeKind::Ring => ring::RingScheme::longest_rotation(spec),
     }

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
-from reshuffle.torch._base import has_process_group
+from reshuffle.torch._group import from_all_ranks, has_process_group
 from reshuffle.torch._ranks import Ranks
 
 T = TypeVar("T")
@@ -46,10 +46,7 @@ class Group:
 
     def from_all(self, own: T) -> list[T]:
         """Every rank's `own`, in a collective call."""
-        everyone = [own] * self.size
-        if everyone:
-            dist.all_gather_object(everyone, own, self._group)
-        return everyone
+        return from_all_ranks(own, self._group) if self.size else []
 
     def new_board(self) -> "Board | None":
         """None if there are no other ranks. Each must call it equally often."""

@@ -1,0 +1,91 @@
+"""How ranks tell each other things: in a collective call, or through the process group's store."""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+import torch.distributed as dist
+
+from reshuffle import Timeout
+
+A = TypeVar("A")
+
+SAVE_PATIENCE_S = 10.0
+
+
+def has_process_group() -> bool:
+    return dist.is_available() and dist.is_initialized()
+
+
+def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:
+    """Every rank's `own`, in a collective call."""
+    everyone = [own] * dist.get_world_size(group)
+    dist.all_gather_object(everyone, own, group)
+    return everyone
+
+
+@dataclass(frozen=True)
+class _TimedStore:
+    """A store's calls have no timeout, and would wait for ever for a machine that is frozen or cut off."""
+
+    store: Any
+    patience_s: float
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        return partial(self._call, getattr(self.store, name))
+
+    def _call(self, method: Callable[..., Any], *arguments: Any) -> Any:
+        answer: Future[Any] = Future()
+
+        def ask() -> None:
+            try:
+                answer.set_result(method(*arguments))
+            except Exception as error:
+                answer.set_exception(error)
+
+        thread = threading.Thread(target=ask, daemon=True)
+        thread.start()
+        thread.join(self.patience_s)
+        if not answer.done():
+            raise Timeout(f"the process group's store has not answered for {self.patience_s:.0f} s")
+        return answer.result()
+
+
+def group_store(prefix: str | None = None, *, is_saving: bool = False) -> Any:
+    """Its calls raise `Timeout` when the group's collectives would, or sooner in a save."""
+    store: Any = dist.distributed_c10d._get_default_store()
+    patience_s = SAVE_PATIENCE_S if is_saving else store.timeout.total_seconds()
+    return _TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
+
+
+def wait_until(is_done: Callable[[], bool], patience_s: float) -> bool:
+    """Whether it came true in time."""
+    deadline = time.monotonic() + patience_s
+    while not (done := is_done()) and time.monotonic() < deadline:
+        time.sleep(0.005)
+    return done
+
+
+@dataclass(frozen=True)
+class Flags:
+    """Tells the rank that saves of what only another has seen. Neither a step nor a save waits for that."""
+
+    name: str | None
+    """The same on all ranks. None if there is no process group."""
+
+    def add(self, epoch: int | None = None) -> None:
+        """Flags one epoch, or with None the whole run."""
+        if self.name and dist.is_initialized():
+            group_store().add(f"reshuffle/{self.name}/{epoch}", 1)
+
+    def has(self, epoch: int | None = None) -> bool:
+        """True too if the store is silent. If it has gone, the failing job must still be able to save."""
+        try:
+            key = f"reshuffle/{self.name}/{epoch}"
+            return bool(self.name and dist.is_initialized() and group_store(is_saving=True).check([key]))
+        except (Timeout, RuntimeError) as error:
+            return isinstance(error, Timeout)
