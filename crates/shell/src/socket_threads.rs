@@ -7,6 +7,7 @@ use std::{
     collections::VecDeque,
     io,
     num::NonZero,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Condvar, Mutex},
     thread,
     time::Duration,
@@ -112,7 +113,9 @@ impl SocketThreads {
             line.threads += 1;
             drop(line);
             let shared = self.shared.clone();
-            let work = move || shared.work(IDLE_THREAD_STAYS);
+            // A node that lost half of a link would look healthy and stall; a dead one is restarted.
+            let work = AssertUnwindSafe(move || shared.work(IDLE_THREAD_STAYS));
+            let work = move || catch_unwind(work).unwrap_or_else(|_| std::process::abort());
             if let Err(error) = thread::Builder::new().name("socket".into()).spawn(work) {
                 tracing::warn!(%error, "cannot start a thread for sockets; the event loop does their work");
                 (self.most_threads, self.busy_until) = (Some(0), Time::ZERO);

@@ -1,6 +1,7 @@
 //! The rows of the table.
 
 mod multicast_sender;
+mod tcp;
 
 use anyhow::Result;
 
@@ -22,4 +23,7 @@ pub struct Figure {
 pub const ROWS: &[Row] = &[
     Row { name: "multicast_sender", measure: multicast_sender::with_jumbo_frames },
     Row { name: "multicast_sender_lossy", measure: multicast_sender::with_small_frames_and_loss },
+    Row { name: "tcp_sender", measure: tcp::sender },
+    Row { name: "tcp_sender_first_epoch", measure: tcp::first_epoch_sender },
+    Row { name: "relay", measure: tcp::relay },
 ];
