@@ -23,7 +23,8 @@ const RECEIVERS: usize = 6;
 pub fn sender(bench: &Bench, sample_bytes: usize, samples: usize) -> Result<f64> {
     bare::rate(&bench.near, bench.near.cores.len(), bench.duration, |number| {
         let mut out = connect(bench, drain)?;
-        let mut sender = BareSender::new(bench.corpus.reader(number)?, sample_bytes, RECORD_BYTES, RECORDS_PER_WRITE);
+        let mut sender =
+            BareSender::new(bench.corpus.reader(number)?, sample_bytes, RECORD_BYTES, RECORDS_PER_WRITE);
         Ok(move || sender.send_group(samples, |records| Ok(out.write_all(records)?)))
     })
 }

@@ -103,7 +103,8 @@ fn time_epochs(bench: &Bench, nulls: &NullWorkers, nodes: &mut [Node]) -> Result
     }
     let (seconds, bytes) = (start.elapsed().as_secs_f64(), (host::link_bytes()? - bytes_before) as f64);
     let (cpu_s, memory_mb) = (nodes[0].cpu_s()? - cpu_before, nodes[0].peak_memory_bytes()? / 1_000_000);
-    let remarks = format!("{:.2} CPU s/GB, {:.1} cores, {memory_mb} MB", cpu_s * 1e9 / bytes, cpu_s / seconds);
+    let remarks =
+        format!("{:.2} CPU s/GB, {:.1} cores, {memory_mb} MB", cpu_s * 1e9 / bytes, cpu_s / seconds);
     Ok(Figure { real_bytes_per_s: bytes / seconds, bare_bytes_per_s: 0.0, remarks })
 }
 

@@ -34,7 +34,8 @@ pub fn run(bench: &Bench, number: u32, stop: &AtomicBool) -> Result<()> {
         let address = network.listen(&format!("{}:0", bench.far.address))?.to_string();
         let identity = Identity { name: format!("r{number}"), incarnation: Incarnation(1000 + number) };
         let master = MasterLink::new(identity, None, vec![bench.master_address()], Default::default());
-        let exit = network.run(&mut NullRelay { master, address, received_bytes: Default::default(), stop })?;
+        let exit =
+            network.run(&mut NullRelay { master, address, received_bytes: Default::default(), stop })?;
         ensure!(stop.swap(true, Ordering::Relaxed), "a null relay failed: {exit}");
         Ok(())
     })
@@ -43,7 +44,8 @@ pub fn run(bench: &Bench, number: u32, stop: &AtomicBool) -> Result<()> {
 impl Machine for NullRelay<'_> {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if self.master.is(link) {
-            return _ = self.master.receive(now, link, &body, out);
+            self.master.receive(now, link, &body, out);
+            return;
         }
         match message::decode_head(&body) {
             Ok((ToRelay::Hello { caller: Caller::Sender { .. }, .. } | ToRelay::Burst(_), tail)) => {
