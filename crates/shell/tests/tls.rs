@@ -99,8 +99,9 @@ fn with_echo(call: impl FnOnce(&Path, String)) {
     assert_eq!(echo.join().unwrap().to_string(), "closed");
 }
 
+/// No part of it decodes as a message, which the caller's role might forbid.
 fn pattern(bytes: usize) -> Bytes {
-    (0..bytes).map(|at| (at % 251) as u8).collect()
+    (0..bytes).map(|at| 128 + (at % 127) as u8).collect()
 }
 
 fn assert_all_come_back(messages: VecDeque<Bytes>, under_way: usize) {
