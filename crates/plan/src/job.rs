@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NarrowId, SizeProfile, grid::GridSpec};
+use crate::{
+    NarrowId, SizeProfile,
+    grid::{GridSpec, Source, Weight},
+};
 
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,12 @@ impl JobSpec {
     /// In how many parts each epoch is delivered.
     pub fn rounds(&self) -> u32 {
         self.grid.as_ref().map_or(1, |grid| grid.rounds)
+    }
+
+    /// Whether each epoch reads every sample once, and is delivered whole.
+    pub fn has_plain_epochs(&self) -> bool {
+        let is_plain = |source: &Source| source.weight == Weight::ONE;
+        self.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.iter().all(is_plain))
     }
 
     /// What trainers read in an average epoch.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, JobSpec,
-    grid::{Grid, Stretch},
+    grid::{Grid, Step, Stretch},
 };
 
 /// One leg of an epoch. The default is the first.
@@ -30,18 +30,35 @@ impl Leg {
 pub struct Itinerary {
     /// For each round, the number of its last leg.
     last_numbers: Vec<u32>,
+    /// For each round but the first, its first step.
+    first_steps: Vec<Step>,
 }
 
 impl Itinerary {
     pub fn new(spec: &JobSpec, epoch: Epoch) -> Self {
-        let Some(settings) = spec.grid.as_ref().filter(|it| it.rounds > 1 || !it.sources.is_empty()) else {
-            return Self { last_numbers: vec![0] };
-        };
-        let mut last_numbers = vec![0; settings.rounds as usize];
-        for (Leg { round, number }, _) in stretches_by_leg(&Grid::new(spec), epoch) {
+        let mut last_numbers = vec![0; spec.rounds() as usize];
+        if spec.has_plain_epochs() {
+            return Self { last_numbers, first_steps: Vec::new() };
+        }
+        let grid = Grid::new(spec);
+        for (Leg { round, number }, _) in stretches_by_leg(&grid, epoch) {
             last_numbers[round as usize] = number.max(last_numbers[round as usize]);
         }
-        Self { last_numbers }
+        let first_steps = grid.order(epoch).rounds().skip(1).map(|steps| steps.start).collect();
+        Self { last_numbers, first_steps }
+    }
+
+    pub fn round_of(&self, step: Step) -> u32 {
+        if step == 0 { 0 } else { self.first_steps.partition_point(|&first| first <= step) as u32 }
+    }
+
+    /// The step after those of a round. Absent for the last round.
+    pub fn step_after(&self, round: u32) -> Option<Step> {
+        self.first_steps.get(round as usize).copied()
+    }
+
+    pub fn last(&self) -> Leg {
+        self.end_of(u32::MAX)
     }
 
     /// The leg with which a round is whole. One beyond the epoch counts as its last.
@@ -55,7 +72,7 @@ impl Itinerary {
         if leg < self.end_of(leg.round) {
             return Some(Leg { number: leg.number + 1, ..leg });
         }
-        (leg < self.end_of(u32::MAX)).then(|| Leg { round: leg.round + 1, number: 0 })
+        (leg < self.last()).then(|| Leg { round: leg.round + 1, number: 0 })
     }
 }
 

@@ -52,7 +52,7 @@ pub struct Goal {
     /// too. Such a goal is never released.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub yields_room: bool,
-    /// If present, the stream is plain and goes in [reading order](reshuffle_plan::ReadingOrder).
+    /// If present, and the job has no rounds, the stream is plain and goes in reading order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub early_start: Option<EarlyStart>,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_agreement::{LaunchId, Term};
-use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
+use reshuffle_plan::{Checkpoint, Epoch, Leg, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 use crate::control::GoalId;
@@ -17,11 +17,13 @@ pub struct JobState {
     pub jump: Option<Portion>,
     /// The release was an early start, and its stream still runs. The goal stays the released epoch.
     pub is_filling: bool,
+    /// The leg of the coming epoch that the link has gone on to, if it has gone beyond the one that it began with.
+    pub leg: Option<Leg>,
 }
 
 impl JobState {
     pub fn new(roster: Roster, release: Option<Release>) -> Self {
-        Self { roster, release, jump: None, is_filling: false }
+        Self { roster, release, jump: None, is_filling: false, leg: None }
     }
 
     /// How many releases there have been.
@@ -42,7 +44,7 @@ impl JobState {
     /// Makes this the last release. A new one ends any jump.
     pub fn set_release(&mut self, release: Option<Release>) {
         if release != self.release {
-            (self.release, self.jump, self.is_filling) = (release, None, false);
+            (self.release, self.jump, self.is_filling, self.leg) = (release, None, false, None);
         }
     }
 
@@ -53,6 +55,7 @@ impl JobState {
 
     /// Makes this what to work towards.
     pub fn set_coming(&mut self, portion: Portion) {
+        self.leg = self.leg.filter(|_| self.coming().is_some_and(|coming| coming.epoch == portion.epoch));
         self.jump = Some(portion).filter(|portion| Some(portion) != self.epoch_after_the_release().as_ref());
     }
 
@@ -62,7 +65,14 @@ impl JobState {
 
     /// Its course, as of this goal of a master in this term.
     pub fn course(&self, term: Term, goal: GoalId) -> Course {
-        Course { serial: self.serial(), term, goal, jump: self.jump.clone(), is_filling: self.is_filling }
+        Course {
+            serial: self.serial(),
+            term,
+            goal,
+            jump: self.jump.clone(),
+            is_filling: self.is_filling,
+            leg: self.leg,
+        }
     }
 }
 
@@ -77,6 +87,8 @@ pub struct Course {
     pub goal: GoalId,
     pub jump: Option<Portion>,
     pub is_filling: bool,
+    #[serde(default)]
+    pub leg: Option<Leg>,
 }
 
 /// Tells apart the times that machines have joined a launch under one name. `reshuffle run` chooses it.

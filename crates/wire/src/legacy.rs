@@ -159,7 +159,7 @@ impl OldState {
         let record =
             JobRecord { number, voters: Arc::new(voters), ..JobRecord::origin(RunId(run.into()), decisions) };
         let holder = JobHolder::new(BallotNumber { term, ..number }, record);
-        (holder, Course { serial, term, goal: GoalId(0), jump, is_filling })
+        (holder, Course { serial, term, goal: GoalId(0), jump, is_filling, leg: None })
     }
 
     fn serial(&self) -> u64 {

@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
-use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share};
+use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share, Stream};
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
@@ -24,6 +24,7 @@ use super::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
     },
+    trainers::{ArrivingSlice, Repeats},
 };
 
 pub struct EpochState {
@@ -58,6 +59,7 @@ pub struct EpochState {
     outgoing: (u64, u64),
     /// Of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
+    first_later_position: Option<usize>,
     validation: Vec<ValidationPart>,
 }
 
@@ -120,6 +122,7 @@ impl EpochState {
             newcomers: Vec::new(),
             outgoing: (0, 0),
             exchange: None,
+            first_later_position: None,
             validation: Vec::new(),
         }
     }
@@ -281,6 +284,16 @@ impl EpochState {
         self.released()?.steps.as_deref()
     }
 
+    pub fn released_repeats(&self) -> Arc<Repeats> {
+        self.released().map(|it| it.repeats.clone()).unwrap_or_default()
+    }
+
+    /// That slice, if the job has rounds.
+    pub fn arriving_slice(&self) -> Option<ArrivingSlice<'_>> {
+        let samples = self.released_samples().filter(|_| self.spec.rounds() > 1)?;
+        Some(ArrivingSlice { samples, begun: self.first_later_position.unwrap_or(samples.len()) })
+    }
+
     fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }
@@ -343,6 +356,8 @@ impl EpochState {
         self.goal = goal.filter(Goal::is_reachable);
         if let Some((coming, goal)) = coming.zip(self.goal) {
             self.job.set_coming(coming);
+            let goes_on = matches!(goal.stream, Stream::Step | Stream::Exchange | Stream::Everything);
+            self.job.leg = Some(goal.leg).filter(|leg| goes_on && !leg.is_first());
             self.job.is_filling = goal.early_start == Some(EarlyStart::Released);
         }
         // Hashes that were made by the record alone may be of any age.
@@ -355,9 +370,9 @@ impl EpochState {
         let goal = self.job.coming().zip(self.goal.map(|goal| goal.stream));
         let (release, members) = (self.job.release.clone(), self.job.roster.members.clone());
         let is_early = goal.is_some() && self.job.is_filling;
-        let origin = if is_early { self.earlier_release.clone() } else { release.clone() };
-        let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
         let leg = self.goal.map(|goal| goal.leg).unwrap_or_default();
+        let origin = if is_early && leg.round == 0 { self.earlier_release.clone() } else { release.clone() };
+        let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
         let target = Target { release, readable, members, goal, leg, is_filling, origin };
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
         let is_new_release =
@@ -419,6 +434,7 @@ impl EpochState {
                 budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
                 exchange: None,
+                first_later_position: self.first_later_position,
                 validation: self.validation.clone(),
             }));
         }
@@ -430,6 +446,9 @@ impl EpochState {
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
+        let has_rounds = self.spec.rounds() > 1;
+        self.first_later_position = plan.first_later_position;
+        let released = &released[..plan.first_later_position.unwrap_or(released.len())];
         let mut readable = Readable::AsBefore;
         if let Slice::Unplanned(lease) = self.slice {
             let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
@@ -456,11 +475,13 @@ impl EpochState {
             if self.exchange_id() == exchange_was { cache.plan().handed_over() } else { Vec::new() };
         let is_filling = self.target.as_ref().is_some_and(|target| target.is_filling);
         // Only the plan from before an early release can tell which samples were ours already.
-        if !is_filling || self.newcomers.is_empty() {
+        if !is_filling || has_rounds || self.newcomers.is_empty() {
             self.newcomers = plan.newcomers;
         }
         let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
-        if !is_filling {
+        if has_rounds {
+            outgoing_bytes = 0;
+        } else if !is_filling {
             self.outgoing = (self.job.serial(), outgoing_bytes);
         } else if self.exchange.is_some() && self.outgoing.0 + 1 == self.job.serial() {
             // The slice before an early release is still owed to its next owners, and keeps its room.
@@ -471,9 +492,9 @@ impl EpochState {
         let share = match share {
             // The rest of an epoch lays no layout, and what is left of the last one will serve the next epoch. Nor
             // should that make way just because both slices are short.
-            Ok(share) if self.coming().is_some_and(|coming| coming.checkpoint.is_some()) => {
+            Ok(share) if !has_rounds && self.coming().is_some_and(|coming| coming.checkpoint.is_some()) => {
                 if self.released_rest().is_some() {
-                    let mean_bytes = self.spec.sizes.bytes() / u64::from(members.count());
+                    let mean_bytes = self.spec.epoch_bytes() / u64::from(members.count());
                     outgoing_bytes = outgoing_bytes.max(mean_bytes);
                 }
                 share.also_keeping(cache.plan().held())
@@ -488,7 +509,7 @@ impl EpochState {
             }
             Err(_) => Share::keeping(cache.plan().held()),
         };
-        let share = Share { validation: validation.into_iter().collect(), ..share };
+        let share = Share { validation: validation.into_iter().collect(), has_rounds, ..share };
         // What peers sent for another exchange had its room in another budget, and would push out what is owed.
         if exchange_was.zip(self.exchange_id()).is_some_and(|(was, is)| was != is) {
             cache.drop_undecoded_blocks();

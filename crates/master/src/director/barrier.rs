@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{Budget, Epoch, Portion, Stream};
+use reshuffle_plan::{Budget, Epoch, Itinerary, Portion, Stream};
 use reshuffle_wire::{
     control::{EarlyStart, Goal, GoalId, Release},
     status::EpochFigures,
 };
 
 use super::{
-    Director, Phase, delivery::Delivery, early_start::NEARLY_WHOLE, pace::recent_pace,
+    Director, Phase, delivery::Delivery, early_start::NEARLY_WHOLE, legs::leg_after, pace::recent_pace,
     segments::SegmentScheduler,
 };
 
@@ -30,15 +30,19 @@ impl Director {
     /// slices, or would rather not wait for them.
     fn release_asked_for(&self) -> Option<(Release, bool)> {
         // Under a goal that yields room, a worker may drop the slice that it has reported.
-        let goal = self.goal().filter(|goal| self.phase == Phase::Directing && !goal.yields_room)?;
+        let goal = self
+            .goal()
+            .filter(|goal| self.phase == Phase::Directing && !goal.yields_room && self.ends_a_round())?;
         if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.kept_for.is_none()) {
             return None;
         }
-        let is_early = !self.members().all(|(_, slot)| slot.is_ready(goal.id));
+        let all_are_ready = self.members().all(|(_, slot)| slot.is_ready(goal.id));
+        let is_early = !all_are_ready || self.next_leg().is_some();
         let (Portion { epoch, checkpoint }, members) =
             (self.state.coming()?, self.state.roster.members.clone());
         let release = Release { serial: self.state.serial() + 1, epoch, checkpoint, members };
-        (!self.state.is_filling && (!is_early || self.may_start_early(goal))).then_some((release, is_early))
+        (!self.state.is_filling && (all_are_ready || self.may_start_early(goal)))
+            .then_some((release, is_early))
     }
 
     /// That release, once each member has confirmed it by being heard. Trainers that restart while their worker is
@@ -120,9 +124,14 @@ impl Director {
         self.log.add_epoch(figures);
         self.workers.values_mut().for_each(|slot| slot.was_turned_away = false);
         let goal_was = self.state.coming();
+        let (is_the_goal, leg_was) = (goal_was == Some(release.portion()), self.state.leg);
+        // Unless trainers asked for an early start, the goal's round is whole.
+        let next_leg = self.goal().filter(|goal| goal.early_start.is_none()).and(self.next_leg());
+        self.moved_in_earlier_rounds = next_leg.map_or(0, |_| uncoded_bytes);
         self.state.set_release(Some(release));
         if is_early {
             self.begin_filling(goal_was);
+            self.state.leg = next_leg.or(leg_was).filter(|_| is_the_goal);
         }
 
         self.is_log_to_be_saved = true;
@@ -168,17 +177,13 @@ impl Director {
             self.accounts.abandon(state.open_serial());
         }
         let pace = recent_pace(&self.log.epochs, self.log.link.bits_per_second);
+        let mut next_leg = None;
         let goal = wanted.map(|(epoch, stream)| {
             let (yields_room, early_start) = (self.has_starved_member(), self.early_start());
-            Goal {
-                id: GoalId(self.goals_set),
-                epoch,
-                stream,
-                leg: Default::default(),
-                pace,
-                yields_room,
-                early_start,
-            }
+            let itinerary = Itinerary::new(&self.spec(), epoch);
+            let leg = self.leg_for(stream, &itinerary);
+            next_leg = leg_after(leg, stream, &itinerary);
+            Goal { id: GoalId(self.goals_set), epoch, stream, leg, pace, yields_room, early_start }
         });
         // A sender that was idle at the end of the last stream would take 20 s to win its share back.
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
@@ -186,11 +191,11 @@ impl Director {
         }
         self.delivery = goal.map(|goal| {
             let segments = match goal {
-                Goal { early_start: Some(_), .. } => self.scheduler_in_reading_order(),
+                Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
                 Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4),
                 _ => SegmentScheduler::new(self.spec().sizes.bytes()),
             };
-            Delivery::new(goal, state, segments, repeats)
+            Delivery::new(goal, next_leg, state, segments, repeats)
         });
         self.update_senders_and_relays(out);
     }
@@ -214,20 +219,21 @@ impl Director {
     }
 
     /// How the layout of this portion can be reached from what workers hold.
-    pub(super) fn stream_to(&self, &Portion { epoch, ref checkpoint }: &Portion) -> Stream {
+    pub(super) fn stream_to(&self, portion: &Portion) -> Stream {
+        let goes_on = self.leg_reached_in(portion).is_some();
         let state = &self.state;
         let workers = state.roster.members.count();
         let has_peers = self.log.link.peers.is_some();
-        if has_peers && self.begins_from_whole_slices() {
+        if has_peers && (goes_on || self.begins_from_whole_slices()) {
             Stream::Exchange
-        } else if checkpoint.is_some() {
+        } else if !self.lays_a_layout(portion) {
             Stream::Rest
         } else if has_peers {
             Stream::Owners
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &self.spec(), workers))
         {
             Stream::Everything
-        } else if self.follows_the_layout(epoch) {
+        } else if goes_on || self.follows_the_layout(portion.epoch) {
             Stream::Step
         } else {
             Stream::Fill
@@ -243,10 +249,10 @@ impl Director {
 
     /// The epoch whose layout the workers hold, if that is known. The rest of an epoch lays none of its own,
     /// and an early start lays it only as its stream goes on.
-    fn last_whole_epoch(&self) -> Option<Epoch> {
+    pub(super) fn last_whole_epoch(&self) -> Option<Epoch> {
         let state = &self.state;
         let release = state.release.as_ref()?;
-        if release.checkpoint.is_none() {
+        if self.lays_a_layout(&release.portion()) {
             return (!state.is_filling && self.begins_from_whole_slices()).then_some(release.epoch);
         }
         let figures = self.log.epochs.iter().rfind(|figures| !figures.is_rest);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_plan::{Needs, SEGMENTS, Stream};
+use reshuffle_plan::{Leg, Needs, SEGMENTS, Stream};
 use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderReport};
 
 use super::{
@@ -28,6 +28,8 @@ const UNSERVED_FOR: Duration = ms(5000);
 /// The work towards one goal.
 pub struct Delivery {
     pub goal: Goal,
+    /// Absent if the goal is the last leg of its epoch.
+    pub next_leg: Option<Leg>,
     pub roster_version: u64,
     /// Of the release that it is for.
     pub serial: u64,
@@ -62,11 +64,18 @@ struct Served {
 }
 
 impl Delivery {
-    pub fn new(goal: Goal, state: &JobState, segments: SegmentScheduler, repeats: u32) -> Self {
+    pub fn new(
+        goal: Goal,
+        next_leg: Option<Leg>,
+        state: &JobState,
+        segments: SegmentScheduler,
+        repeats: u32,
+    ) -> Self {
         let (over_at, lagging, undecided, late, stalled_since) = Default::default();
         let (roster_version, serial) = (state.roster.version, state.open_serial());
         Self {
             goal,
+            next_leg,
             roster_version,
             serial,
             segments,

@@ -93,17 +93,18 @@ impl Director {
         let all_have_reported = progress.len() == self.members().count();
         let held: u64 = progress.iter().map(|it| u64::from(it.held_samples)).sum();
         let wanted: u64 = progress.iter().map(|it| u64::from(it.slice_samples)).sum();
-        let missing_share = 1.0 - held as f64 / wanted.max(1) as f64;
+        let is_last_leg = goal.is_some() && self.next_leg().is_none();
+        let missing_share = if is_last_leg { 1.0 - held as f64 / wanted.max(1) as f64 } else { 1.0 };
 
         let asks = || self.members().map(|(_, slot)| self.requested(slot));
-        let serves_the_next = missing_share <= NEARLY_WHOLE
+        let serves_the_next = (missing_share <= NEARLY_WHOLE || self.has_rounds())
             && asks().any(|ask| ask == release.epoch.checked_add(1).map(Portion::from));
         // Only senders could make up for an exchange that was cut short.
-        let is_worth_finishing =
-            serves_the_next || self.goal().is_some_and(|goal| goal.stream == Stream::Exchange);
+        let is_worth_finishing = serves_the_next
+            || (is_last_leg && self.goal().is_some_and(|goal| goal.stream == Stream::Exchange));
         let cause = if release.members != state.roster.members {
             Some("the members have changed")
-        } else if all_have_reported && progress.iter().all(|it| it.ready.is_some()) {
+        } else if is_last_leg && all_have_reported && progress.iter().all(|it| it.ready.is_some()) {
             None
         } else if all_have_reported && asks().all(|ask| ask.is_some()) && !is_worth_finishing {
             Some("trainers have moved on")
@@ -116,7 +117,10 @@ impl Director {
             figures.filling_s = (now.as_secs_f64() - figures.released_unix_s).max(0.0);
             figures.period_s += figures.filling_s;
             figures.missing_share = cause.map_or(0.0, |_| missing_share);
-            figures.uncoded_bytes = progress.iter().filter_map(|it| it.ready).fold(0, u64::saturating_add);
+            figures.uncoded_bytes = progress
+                .iter()
+                .filter_map(|it| it.ready)
+                .fold(self.moved_in_earlier_rounds, u64::saturating_add);
             self.accounts.close(figures);
             tracing::info!(epoch, link_bytes = figures.link_bytes, period_s = figures.period_s, "filled");
         }
@@ -124,7 +128,10 @@ impl Director {
             let line = format!("{cause}, so the stream of epoch {epoch} was cut short");
             self.log.note_as(&self.state, EventKind::Recovery, now, line);
         }
-        (self.state.is_filling, self.state.jump, self.delivery) = (false, None, None);
+        // Trainers may go on with this epoch on other machines, so disks that are in the middle of it stay there.
+        self.state.leg = cause.and(self.state.leg).filter(|_| self.has_rounds());
+        self.state.jump.take_if(|_| self.state.leg.is_none());
+        (self.state.is_filling, self.delivery) = (false, None);
         self.is_log_to_be_saved = true;
     }
 

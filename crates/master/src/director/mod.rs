@@ -7,6 +7,7 @@
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
+//! | `legs` | an epoch that takes several streams, as with rounds |
 //! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
@@ -19,6 +20,7 @@ mod delivery;
 mod early_start;
 mod eviction;
 mod exchange;
+mod legs;
 mod namesakes;
 mod nodes;
 mod orders;
@@ -115,6 +117,8 @@ pub struct Director {
     directory: Directory,
     delivery: Option<Delivery>,
     goals_set: u64,
+    /// The bytes that changed owner in those rounds of the last release that are whole.
+    moved_in_earlier_rounds: u64,
     has_taken_work_back: bool,
     outage: TotalOutage,
     accounts: Accounts,
@@ -143,6 +147,7 @@ impl Director {
             directory: Directory::default(),
             delivery: None,
             goals_set: 0,
+            moved_in_earlier_rounds: 0,
             has_taken_work_back: false,
             outage: TotalOutage::default(),
             accounts: Accounts::default(),
@@ -248,6 +253,7 @@ impl Director {
             self.resume_course();
         }
         self.end_filling_if_due(now);
+        self.go_to_next_leg_if_due(now);
         self.repeat_after_setback(now, out);
         self.choose_goal(out);
         self.restart_delivery_in_outage(now, out);

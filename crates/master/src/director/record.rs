@@ -101,12 +101,14 @@ impl Director {
         let latest =
             courses.filter(|it| it.serial == self.state.serial()).max_by_key(|it| (it.term, it.goal));
         let is_early = self.job.as_ref().is_some_and(|job| job.is_release_early);
+        let leg = latest.and_then(|course| course.leg);
         (self.state.is_filling, self.state.jump) = match latest {
             None | Some(Course { is_filling: true, .. }) if is_early => {
                 (true, self.state.release.as_ref().map(Release::portion))
             }
             latest => (false, latest.and_then(|course| course.jump.clone())),
         };
+        self.state.leg = leg;
     }
 
     /// Brings the slots in line with the roster.

@@ -18,6 +18,8 @@ pub struct DiskPlan {
     /// See [`Share::has_fixed_packets`].
     pub(super) has_fixed_packets: bool,
     pub(super) has_xors: bool,
+    /// See [`Share::has_rounds`].
+    pub(super) has_rounds: bool,
     pub(super) entries: RecordMap<Entry>,
     pub(super) cohorts: Cohorts,
     /// In stream order, each with the number of its wants that are still to come.
@@ -115,6 +117,7 @@ impl DiskPlan {
             stream: share.stream,
             has_fixed_packets: share.has_fixed_packets,
             has_xors,
+            has_rounds: share.has_rounds,
             cohorts: Cohorts::of(
                 entries.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
             ),
@@ -148,7 +151,7 @@ impl DiskPlan {
         }
         plan.count_on_resends(share.epoch, &mut arrivals);
         plan.choose_wants(arrivals);
-        plan.begin_exchange(&share.owed);
+        plan.begin_exchange(&share.owed, &share.kept);
         plan.spent = plan.sorted(|entry| entry.held && entry.worth() == Place::None);
         plan
     }
@@ -304,6 +307,9 @@ impl DiskPlan {
         self.validation.replace(&Entry { size: was, ..*entry }, entry);
         if pinned {
             self.pinned_bytes = self.pinned_bytes - was + size;
+        }
+        // With rounds the budget does not follow what trainers ask for, or it would grow to their whole slice.
+        if pinned && !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(self.pinned_bytes);
         }
         if place == Place::Slice {

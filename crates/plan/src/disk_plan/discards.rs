@@ -50,6 +50,10 @@ impl DiskPlan {
         self.kept_discards.iter().copied().collect()
     }
 
+    pub fn unpin_discards(&mut self) {
+        self.keep_at_most(0);
+    }
+
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.keep_at_most(0);

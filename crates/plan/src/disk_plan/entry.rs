@@ -43,6 +43,8 @@ pub enum Place {
     Decoding,
     DueIn(u32),
     Lasting,
+    /// Read here last, and another worker will come for it in a later leg. It stays until its room is wanted.
+    Kept,
     /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
     HandedOver,
     /// So heavy that it stays until its room is wanted, in case it comes back.
@@ -102,12 +104,16 @@ impl Entry {
 
     /// Only trainers, or its next owner, keep it on the disk.
     pub fn is_outgoing(&self) -> bool {
-        self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::HandedOver))
+        self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::Kept))
     }
 
     /// The room that it takes and would give up for nothing.
     pub fn idle_bytes(&self) -> u64 {
-        if self.held && matches!(self.worth(), Place::HandedOver | Place::Keepsake) { self.size } else { 0 }
+        if self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake) {
+            self.size
+        } else {
+            0
+        }
     }
 }
 

@@ -7,10 +7,11 @@ use super::{accounts::DiskPlan, entry::Place};
 use crate::{RecordId, SampleId, Stream};
 
 impl DiskPlan {
-    pub(super) fn begin_exchange(&mut self, last_slice: &[SampleId]) {
-        for record in last_slice.iter().copied().map(RecordId::from) {
+    pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
+        let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));
+        for (record, place) in placed.map(|(sample, place)| (RecordId::from(sample), place)) {
             if self.is(record, |entry| entry.held && entry.place == Place::None) {
-                self.update(record, |entry| entry.place = Place::Owed);
+                self.update(record, |entry| entry.place = place);
             }
         }
         let kept = self.entries.iter().filter(|(_, entry)| entry.place <= Place::Owed);

@@ -12,6 +12,7 @@
 //! | `stripes` | which side information to do without, so that large samples have room in any order |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
 //! | `discards` | how long to keep what trainers have discarded |
+//! | `rounds` | what trainers may pin, where their slice is larger than the disk |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `validation` | what the worker's part of the validation split takes |
@@ -30,6 +31,7 @@ mod leeway;
 mod record_map;
 mod resends;
 mod room;
+mod rounds;
 mod segment_limit;
 mod share;
 mod stripes;

@@ -167,7 +167,7 @@ impl DiskPlan {
     /// Divides the coming layout at the `limit`. Returns the missing samples within it, and the held ones beyond.
     pub(super) fn divide_layout(&self, limit: u64) -> (Vec<RecordId>, Vec<RecordId>) {
         let placed = || {
-            let placed = self.entries.iter().filter(|(_, entry)| entry.place < Place::Keepsake);
+            let placed = self.entries.iter().filter(|(_, entry)| entry.place < Place::Kept);
             placed
                 .map(|(record, entry)| (entry.place, !entry.held, record, self.expected_size(record, entry)))
         };

@@ -41,7 +41,7 @@ impl DiskPlan {
         let most = |record| self.sizes.bounds(record).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.used_bytes);
         for (record, entry) in self.entries.iter() {
-            if entry.held && entry.worth() >= Place::Keepsake {
+            if entry.held && entry.worth() >= Place::Kept {
                 room += i128::from(entry.size);
             } else if entry.is_fetched()
                 || (entry.pinned && !entry.held && !entry.awaited)

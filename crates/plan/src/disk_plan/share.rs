@@ -20,6 +20,10 @@ pub struct Share {
     pub last_uses: Vec<LastUse>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     pub owed: Vec<SampleId>,
+    /// What other workers will come for in later exchanges. It stays as far as there is room.
+    pub kept: Vec<SampleId>,
+    /// Whether the slice is only one round of what trainers read.
+    pub has_rounds: bool,
     /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
     pub validation: Vec<SampleId>,
 }
@@ -35,6 +39,8 @@ impl Share {
         has_fixed_packets: false,
         last_uses: Vec::new(),
         owed: Vec::new(),
+        kept: Vec::new(),
+        has_rounds: false,
         validation: Vec::new(),
     };
 

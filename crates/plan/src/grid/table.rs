@@ -22,6 +22,17 @@ pub struct StepTable {
     pub most_holes: u32,
 }
 
+impl StepTable {
+    /// How many samples of the slice come before a step.
+    pub fn positions_before(&self, step: Step) -> usize {
+        let samples_before = |step: Step| {
+            let cells = u64::from(step) * self.readers.len() as u64;
+            cells as usize - self.holes.partition_point(|&hole| hole < cells)
+        };
+        samples_before(step.clamp(self.steps.start, self.steps.end)) - samples_before(self.steps.start)
+    }
+}
+
 impl Grid {
     /// What these readers train on from a step to the epoch's end.
     pub fn slice(&self, epoch: Epoch, readers: &[Reader], from_step: Step) -> (Vec<SampleId>, StepTable) {

@@ -19,7 +19,7 @@ use self::{clocks::Clocks, sender::SegmentPlanner, timetable::Timetable, worker:
 use crate::{
     Broadcast, Budget, DiskLimit, Epoch, JobSpec, Layout, Leg, Membership, RecordId, Route, SampleId,
     SendingOrder, Share, StorageMap, Stream, WorkerIx,
-    grid::{Dealing, Grid, Weight},
+    grid::{Dealing, Grid},
     scheme::merge_holdings,
     threads::{in_parallel, threads_for},
 };
@@ -54,10 +54,6 @@ impl LegPlan {
 impl GridLayout {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
         Self { spec: spec.clone(), grid: Grid::new(spec), dealing: Dealing::new(spec, members), plan: None }
-    }
-
-    fn reads_one_pass(&self) -> bool {
-        self.spec.rounds() == 1 && self.grid.lots().iter().all(|lot| lot.content().weight == Weight::ONE)
     }
 }
 
@@ -103,7 +99,7 @@ impl Layout for GridLayout {
         segment: u32,
         emit: &mut dyn FnMut(Broadcast),
     ) {
-        let (reads_one_pass, grid, dealing) = (self.reads_one_pass(), &self.grid, &self.dealing);
+        let (reads_one_pass, grid, dealing) = (self.spec.has_plain_epochs(), &self.grid, &self.dealing);
         let (plan, sizes) = (LegPlan::cached(&mut self.plan, grid, epoch, leg), &self.spec.sizes);
         let planner = SegmentPlanner { grid, dealing, sizes, plan, map, segment, reads_one_pass };
         match stream {

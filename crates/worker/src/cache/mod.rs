@@ -54,6 +54,7 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    plans: u64,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -99,6 +100,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            plans: 0,
         }
     }
 
@@ -129,10 +131,11 @@ impl SampleCache {
     /// Turns to a new plan: frees what it has no use for, and schedules the reading back.
     pub fn switch_plan(&mut self, now: Time, new: DiskPlanInput) {
         assert!(self.is_drained(), "a plan is changed only between writes");
+        self.plans += 1;
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match new.readable {
-            _ if new.is_filling => 0,
+            _ if new.is_filling || new.share.has_rounds => 0,
             Readable::NewSlice(slice) => {
                 let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
@@ -257,6 +260,29 @@ impl SampleCache {
         self.contents.plan.discard(sample, discard);
         self.checks.trust.note_discard();
         self.contents.changes += 1;
+    }
+
+    /// How many plans it has turned to.
+    pub fn plans(&self) -> u64 {
+        self.plans
+    }
+
+    /// See [`DiskPlan::pin_only`].
+    pub fn pin_only(&mut self, unread: Vec<SampleId>) {
+        self.contents.plan.pin_only(unread);
+        self.contents.changes += 1;
+    }
+
+    pub fn unpin(&mut self, sample: SampleId) {
+        self.contents.plan.unpin(sample);
+        self.contents.changes += 1;
+    }
+
+    /// Gives the stream the room of all that trainers have discarded.
+    pub fn unpin_discards(&mut self) {
+        let pinned_bytes = self.plan().pinned_bytes();
+        self.contents.plan.unpin_discards();
+        self.contents.changes += u64::from(self.plan().pinned_bytes() < pinned_bytes);
     }
 
     /// Trainers will read no more of their slice.

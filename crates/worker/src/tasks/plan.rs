@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_node::Memory;
 use reshuffle_plan::{
-    Budget, DiskLimit, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId, Share,
-    Stream, WorkerIx,
+    Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId,
+    Share, Stream, WorkerIx,
     grid::{Dealing, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
+
+use crate::trainers::Repeats;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,6 +62,8 @@ pub struct EpochPlan {
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
+    /// While rounds of the released slice are yet to begin: the first position of those.
+    pub first_later_position: Option<usize>,
     /// The samples of the coming slice that are not in the released one. If it is the released one, all of
     /// them, in training order.
     pub newcomers: Vec<SampleId>,
@@ -113,6 +117,7 @@ pub struct SlicePlan {
     pub rest: Option<RestHeader>,
     /// Present if the job has readers.
     pub steps: Option<Arc<StepTable>>,
+    pub repeats: Arc<Repeats>,
 }
 
 impl SlicePlan {
@@ -123,6 +128,7 @@ impl SlicePlan {
         let left = table.job_readers.saturating_mul(table.steps.len() as u32);
         let rest = |checkpoint| RestHeader { checkpoint, samples: left, is_padding: false };
         Self {
+            repeats: if spec.has_plain_epochs() { Arc::default() } else { Repeats::of(&samples).into() },
             samples: samples.into(),
             rest: portion.checkpoint.clone().map(rest),
             steps: Some(table.into()),
@@ -135,16 +141,39 @@ impl PlanTask {
         let released = self.released.take().or_else(|| self.released_slice());
         let mut share = self.share();
         let budget = self.budget();
-        let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
-        let newcomers = if self.target.is_filling {
-            ours
-        } else {
-            ours.sort_unstable();
-            share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
-        };
+        let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
-        let plan = EpochPlan { released, share, budget, newcomers, exchange, validation: self.validation() };
+        let plan = EpochPlan {
+            first_later_position: self.first_later_position(released.as_ref()),
+            released,
+            share,
+            budget,
+            newcomers,
+            exchange,
+            validation: self.validation(),
+        };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    fn newcomers(&self, released: Option<&SlicePlan>, share: Option<&Share>) -> Vec<SampleId> {
+        let released = released.filter(|_| self.spec.rounds() == 1);
+        if let Some(SlicePlan { samples, repeats, .. }) = released.filter(|_| self.target.is_filling) {
+            let is_first = |&(position, sample): &_| repeats.positions_of(sample).all(|it| position <= it);
+            return samples.iter().copied().enumerate().filter(is_first).map(|(_, sample)| sample).collect();
+        }
+        let mut ours = released.map(|released| released.samples.to_vec()).unwrap_or_default();
+        ours.sort_unstable();
+        share
+            .into_iter()
+            .flat_map(Share::slice)
+            .filter(|sample| ours.binary_search(sample).is_err())
+            .collect()
+    }
+
+    fn first_later_position(&self, released: Option<&SlicePlan>) -> Option<usize> {
+        let (portion, _) = self.target.goal.as_ref().filter(|_| self.target.is_filling)?;
+        let step = Itinerary::new(&self.spec, portion.epoch).step_after(self.target.leg.round)?;
+        Some(released?.steps.as_ref()?.positions_before(step))
     }
 
     fn validation(&self) -> Vec<ValidationPart> {
@@ -167,6 +196,7 @@ impl PlanTask {
             members,
             goal: Some((portion, Stream::Exchange)),
             is_filling,
+            leg,
             ..
         } = &self.target
         else {
@@ -174,18 +204,29 @@ impl PlanTask {
         };
         let layout = self.planner.layout_for(&self.spec, &release.members);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        let owners = layout.keepers(release.epoch, Leg::END, newcomers);
+        let last_round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
+        let last_leg = last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END });
+        let owners = layout.keepers(release.epoch, last_leg, newcomers);
+        let is_in_reading_order = *is_filling && self.spec.rounds() == 1;
         for (position, (&sample, owner)) in newcomers.iter().zip(owners).enumerate() {
             let Some(owner) = owner else { continue };
-            let round = if *is_filling { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
+            let round =
+                if is_in_reading_order { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
             by_owner.entry((round, owner)).or_default().push(sample);
         }
         if let Some(us) = release.members.index_of(&self.worker) {
             by_owner.retain(|&(_, owner), _| owner != us);
-            share.owed = layout
-                .share(Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() }, us, &[])
-                .slice()
-                .collect();
+            if self.spec.has_plain_epochs() {
+                let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
+                share.owed = layout.share(last, us, &[]).slice().collect();
+            } else {
+                let mut split = |samples: Vec<_>, epoch, leg| -> (Vec<_>, Vec<_>) {
+                    let mut keepers = layout.keepers(epoch, leg, &samples).into_iter();
+                    samples.into_iter().partition(|_| keepers.next() == Some(Some(us)))
+                };
+                let (ours, _) = split(training_samples(&self.held, &self.spec), release.epoch, last_leg);
+                (share.kept, share.owed) = split(ours, portion.epoch, *leg);
+            }
         }
         let source = |((round, owner), samples): ((_, u32), _)| {
             let name = release.members.names()[owner as usize].clone();
@@ -195,7 +236,8 @@ impl PlanTask {
         // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
-        let named = postcard::to_stdvec(&(release, members, portion)).expect("writing to a Vec cannot fail");
+        let named =
+            postcard::to_stdvec(&(release, members, portion, leg)).expect("writing to a Vec cannot fail");
         let (workers, owners) = (members.names().len(), release.members.names().len());
         Some(ExchangePlan { id: ExchangeId(XxHash3_64::oneshot(&named)), workers, owners, sources })
     }
@@ -209,7 +251,7 @@ impl PlanTask {
         }
         self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
             let samples = self.planner.layout_for(&self.spec, members).slice(*epoch, worker).into();
-            Some(SlicePlan { samples, rest: None, steps: None })
+            Some(SlicePlan { samples, rest: None, steps: None, repeats: Arc::default() })
         })
     }
 
@@ -222,11 +264,17 @@ impl PlanTask {
             return Ok(Share::NONE);
         };
         self.check_memory(members, *stream)?;
-        if let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker) {
+        if self.spec.rounds() == 1
+            && let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker)
+        {
             return Ok(Share::of_rest(*stream, &slice.samples));
         }
         let route = Route { stream: *stream, epoch: portion.epoch, leg: self.target.leg };
-        Ok(self.planner.layout_for(&self.spec, members).share(route, worker, &self.held))
+        let mut share = self.planner.layout_for(&self.spec, members).share(route, worker, &self.held);
+        if *stream == Stream::Owners && !self.spec.has_plain_epochs() {
+            share.kept = training_samples(&self.held, &self.spec);
+        }
+        Ok(share)
     }
 
     fn budget(&mut self) -> Budget {
@@ -241,6 +289,10 @@ impl PlanTask {
         let needed_bytes = self.spec.worker_memory_bytes(members.count(), stream);
         if members.contains(&self.worker) { self.memory.admit(needed_bytes) } else { Ok(()) }
     }
+}
+
+fn training_samples(records: &[RecordId], spec: &JobSpec) -> Vec<SampleId> {
+    records.iter().filter_map(|it| it.sample()).filter(|&sample| sample < spec.sizes.samples()).collect()
 }
 
 impl Planner {
@@ -275,7 +327,12 @@ impl Planner {
             (
                 portion.clone(),
                 members.clone(),
-                SlicePlan { samples: rest.slice(worker).into(), rest: Some(header), steps: None },
+                SlicePlan {
+                    samples: rest.slice(worker).into(),
+                    rest: Some(header),
+                    steps: None,
+                    repeats: Arc::default(),
+                },
             )
         });
         Some(slice.clone())

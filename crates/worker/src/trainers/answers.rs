@@ -11,8 +11,13 @@ use super::{
     barrier::Ask,
     lookup::{Completeness, Lookup},
     pages::Answer,
+    position_in,
+    rounds::Admission,
 };
 use crate::{cache::SampleCache, epoch::EpochState};
+
+const MUST_DISCARD: &str = "the disk is full of samples that were never discarded; with --rounds, read the slice in order \
+    and discard each sample once it is read (part.discard(i), or Dataset(discard=True))";
 
 impl TrainerSessions {
     /// Absent if the waiter has to wait on.
@@ -62,6 +67,13 @@ impl TrainerSessions {
             }
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
+        if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice()) {
+            match self.rounds.admit(position as usize, slice, &self.discards, cache) {
+                Admission::Answer => {}
+                Admission::Wait => return None,
+                Admission::NoRoom => return refuse(Refusal::Invalid(MUST_DISCARD.into())),
+            }
+        }
         let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
         let is_fit = match waiter.request {
             Request::Locate { position, .. } | Request::Await { position, .. }
@@ -77,6 +89,7 @@ impl TrainerSessions {
                 let page = lookup.page_from(position as usize, &mut waiter.phase)?;
                 return Some(Answer::Message(Response::Entries(page)));
             }
+            _ if state.spec.rounds() > 1 => true,
             Request::Reopen { .. } | Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => {
                 true
             }

@@ -1,12 +1,13 @@
 //! Which positions of the released slice trainers have discarded, and what to fetch when they read one again.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{Discard, SampleId};
 use reshuffle_wire::local::Lease;
 use serde::{Deserialize, Serialize};
 
+use super::repeats::Repeats;
 use crate::cache::SampleCache;
 
 /// A trainer that reads what was discarded may want just that one, so at first only as much comes as is cheaper
@@ -43,6 +44,9 @@ pub struct Discards {
     last_miss: Option<usize>,
     scattered_misses: u32,
     ahead_bytes: u64,
+    repeats: Arc<Repeats>,
+    /// The least position that trainers have discarded since this process began.
+    least_heard: Option<usize>,
 }
 
 impl Discards {
@@ -51,16 +55,37 @@ impl Discards {
     }
 
     /// Turns to this slice, if it is a new one. The cache must follow a plan for it.
-    pub fn follow(&mut self, lease: Lease, slice: &[SampleId], cache: &mut SampleCache) {
+    pub fn follow(
+        &mut self,
+        lease: Lease,
+        slice: &[SampleId],
+        repeats: Arc<Repeats>,
+        cache: &mut SampleCache,
+    ) {
         if (self.saved.lease, self.discarded_in.len()) == (lease, slice.len()) {
             return;
         }
         let positions = if self.saved.lease == lease { self.saved.positions.clone() } else { 0..0 };
         let saved = SavedDiscards { lease, positions: positions.clone() };
-        *self = Self { saved, discarded_in: vec![0; slice.len()], pass: 1, ..Self::default() };
+        *self = Self { saved, discarded_in: vec![0; slice.len()], pass: 1, repeats, ..Self::default() };
         for position in positions.take(slice.len()) {
             self.add(position as usize, slice, cache);
         }
+        self.least_heard = None;
+    }
+
+    /// Trainers have passed the positions before this one, though a restart may have lost their discards.
+    pub fn first_heard(&self) -> usize {
+        self.least_heard.unwrap_or(0)
+    }
+
+    pub fn has_heard_any(&self) -> bool {
+        self.least_heard.is_some()
+    }
+
+    /// Whether the sample has been discarded wherever the slice has it again.
+    fn is_done_with(&self, sample: SampleId) -> bool {
+        self.repeats.positions_of(sample).all(|position| self.contains(position))
     }
 
     pub fn saved(&self) -> &SavedDiscards {
@@ -89,14 +114,20 @@ impl Discards {
     pub fn add(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
         if position < slice.len() && !self.reads_are_random() {
             let discard = if self.contains(position) { Discard::Again } else { Discard::First };
-            cache.discard(slice[position], discard);
             self.discarded_in[position] = self.pass;
+            self.least_heard = Some(self.least_heard.map_or(position, |least| least.min(position)));
+            if self.is_done_with(slice[position]) {
+                cache.discard(slice[position], discard);
+            }
         }
     }
 
     /// A trainer asks for this discarded position. Pins those that follow, so that they are fetched before they
     /// are read. As trainers discard them again, their room serves for the next.
     pub fn read_again(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
+        if cache.plan().has_rounds() {
+            return;
+        }
         if !cache.plan().holds(slice[position]) {
             self.note_miss(position);
         }
@@ -114,7 +145,9 @@ impl Discards {
 
     /// Discards again what trainers let go before it had arrived, as when they resume with an early start.
     pub fn repeat(&self, slice: &[SampleId], cache: &mut SampleCache) {
-        for (&sample, _) in slice.iter().zip(&self.discarded_in).filter(|(_, pass)| **pass > 0) {
+        for (&sample, _) in
+            slice.iter().zip(&self.discarded_in).filter(|&(&it, &pass)| pass > 0 && self.is_done_with(it))
+        {
             cache.discard(sample, Discard::Again);
         }
     }

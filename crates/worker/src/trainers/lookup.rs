@@ -193,7 +193,8 @@ impl Lookup<'_> {
             if suspects_damage {
                 self.check_if_held(sample);
             }
-            if !self.is_held(sample) && !self.discards.contains(position) {
+            // With rounds the disk may have no room for so many.
+            if !self.is_held(sample) && !self.discards.contains(position) && !self.cache.plan().has_rounds() {
                 self.cache.pin(sample);
             }
         }

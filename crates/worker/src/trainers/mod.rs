@@ -13,6 +13,8 @@
 //! | `lookup` | how to get its samples ready for a trainer |
 //! | `pages` | how much of a listing each trainer has been sent |
 //! | `read_wait` | how long they have waited for those |
+//! | `repeats` | the samples that the slice has more than once |
+//! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
 //! | `validation` | the requests for the validation split, which touch none of the above |
 
 mod answers;
@@ -24,6 +26,8 @@ mod listing;
 mod lookup;
 mod pages;
 mod read_wait;
+mod repeats;
+mod rounds;
 mod validation;
 
 use std::{collections::BTreeMap, mem, time::Duration};
@@ -45,8 +49,11 @@ use self::{
     lookup::{LookupPhase, SharedLookup},
     pages::{Answer, Pages, Sent},
     read_wait::ReadWait,
+    rounds::Rounds,
 };
-pub use self::{discards::SavedDiscards, validation::ValidationSessions};
+pub use self::{
+    discards::SavedDiscards, repeats::Repeats, rounds::ArrivingSlice, validation::ValidationSessions,
+};
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
 const REASSURE_EVERY: Duration = ms(250);
@@ -67,6 +74,7 @@ pub struct TrainerSessions {
     pages: Pages,
     pub discards: Discards,
     read_wait: ReadWait,
+    rounds: Rounds,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -106,6 +114,13 @@ fn lease_in(request: &Request) -> Option<Lease> {
     }
 }
 
+fn position_in(request: &Request) -> Option<u32> {
+    match *request {
+        Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+        _ => None,
+    }
+}
+
 impl TrainerSessions {
     pub fn new(
         name: String,
@@ -126,6 +141,7 @@ impl TrainerSessions {
             pages: Pages::default(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
+            rounds: Rounds::default(),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -227,7 +243,7 @@ impl TrainerSessions {
     /// The position in the coming slice that a stream in reading order should bring next: the first that a
     /// read waits for, since loader processes read ahead; or before the release, the first that will be read.
     pub fn awaited_position(&self, state: &EpochState, cache: &SampleCache) -> Option<u32> {
-        if state.goal.and(state.early_start())? == EarlyStart::Asked {
+        if state.goal.filter(|_| state.spec.rounds() == 1).and(state.early_start())? == EarlyStart::Asked {
             return self.early_start();
         }
         let mut reads = self.waiting_reads(state).into_iter();
@@ -244,11 +260,9 @@ impl TrainerSessions {
 
     /// By position in the released slice.
     fn waiting_reads(&self, state: &EpochState) -> BTreeMap<u32, SampleId> {
-        let reads = self.waiters.values().filter_map(|waiter| match waiter.request {
-            Request::Await { position, .. } | Request::Locate { position, .. } => {
-                Some((position, *state.released_samples()?.get(position as usize)?))
-            }
-            _ => None,
+        let reads = self.waiters.values().filter_map(|waiter| {
+            let position = position_in(&waiter.request)?;
+            Some((position, *state.released_samples()?.get(position as usize)?))
         });
         reads.collect()
     }
@@ -281,7 +295,10 @@ impl TrainerSessions {
     ) -> bool {
         self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
-            self.discards.follow(lease, slice, cache);
+            self.discards.follow(lease, slice, state.released_repeats(), cache);
+        }
+        if let Some(slice) = state.arriving_slice() {
+            self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
         }
         if state.is_in_effect() {
             self.update_slice_use(state, cache);

@@ -93,8 +93,6 @@ pub fn run(args: Args) -> Result<()> {
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     args.job.check(args.corpus.location()?.as_ref())?;
     args.job.check_workers(members.count())?;
-    anyhow::ensure!(args.job.grid.rounds() == 1, "--rounds can be planned, but not yet run");
-    anyhow::ensure!(args.job.grid.repeat.is_empty(), "--repeat can be planned, but not yet run");
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
     let address = node::listen(&mut network, &args.listen)?;

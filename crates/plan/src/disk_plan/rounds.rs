@@ -1,0 +1,33 @@
+//! With rounds, the coming slice is one round of what trainers read, and they pin what is unread of the earlier ones.
+
+use super::accounts::DiskPlan;
+use crate::SampleId;
+
+impl DiskPlan {
+    pub fn has_rounds(&self) -> bool {
+        self.has_rounds
+    }
+
+    /// It falls as the stream, or the exchange, goes on.
+    pub fn awaited_records(&self) -> u32 {
+        self.awaited
+    }
+
+    /// Whether all that is pinned would fit, with so many bytes more.
+    pub fn has_room_to_pin(&self, bytes: u64) -> bool {
+        self.pinned_bytes.saturating_add(self.validation.bytes).saturating_add(bytes) <= self.budget_bytes()
+    }
+
+    /// Of all that is held, pins the `unread` samples and no others but the latest discards.
+    pub fn pin_only(&mut self, mut unread: Vec<SampleId>) {
+        unread.retain(|&sample| self.holds(sample));
+        for record in self.sorted(|entry| entry.held && entry.pinned && !entry.is_kept_discard) {
+            self.unpin(record);
+        }
+        for sample in unread {
+            // One that is read twice may count as discarded.
+            self.unpin(sample);
+            self.pin(sample);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Rounds, which trainers do not see. They read their slice in order and discard as they go, while it arrives a round
+//! at a time on a disk that may be far smaller.
+//!
+//! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
+//! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
+
+use std::time::Duration;
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::SampleId;
+
+use super::discards::Discards;
+use crate::cache::SampleCache;
+
+/// A stream that has brought nothing for so long stands still. The pause between two legs is shorter.
+const STANDS_STILL_AFTER: Duration = ms(1500);
+/// Time for discards to set a stream going that had run ahead as far as it could.
+const LEAST_WAIT: Duration = ms(250);
+/// How far ahead of a read samples are fetched. The stream may yet bring them, so this is little.
+const AHEAD_BYTES: u64 = 4 << 20;
+const AHEAD_ROUND_DIVISOR: usize = 8;
+
+#[derive(Default)]
+pub struct Rounds {
+    /// The plan that the pins were last set for, and whether trainers had left the slice by then.
+    pinned_for: Option<(u64, bool)>,
+    progress: StreamProgress,
+    progressed_at: Time,
+    /// As of this turn.
+    now: Time,
+    /// When a read first had to wait after that.
+    waiting_since: Option<Time>,
+}
+
+/// Changes whenever the stream brings anything.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct StreamProgress {
+    plans: u64,
+    awaited: u32,
+}
+
+/// The slice that trainers read.
+#[derive(Clone, Copy)]
+pub struct ArrivingSlice<'a> {
+    pub samples: &'a [SampleId],
+    /// The positions before this are in rounds that have begun to arrive.
+    pub begun: usize,
+}
+
+pub enum Admission {
+    /// The sample is here, or will be fetched.
+    Answer,
+    Wait,
+    /// The disk is full of samples that trainers have not discarded.
+    NoRoom,
+}
+
+impl Rounds {
+    /// Call it at every turn. With each leg, it keeps just those samples that have come and are yet to be read.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        slice: ArrivingSlice,
+        has_left: bool,
+        discards: &Discards,
+        cache: &mut SampleCache,
+    ) {
+        self.now = now;
+        if std::mem::replace(&mut self.progress, StreamProgress::of(cache)) != self.progress {
+            (self.progressed_at, self.waiting_since) = (now, None);
+        }
+        if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
+            let positions = if has_left { 0..0 } else { discards.first_heard()..slice.begun };
+            cache.pin_only(
+                positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
+            );
+        }
+    }
+
+    /// What to do about a read.
+    pub fn admit(
+        &mut self,
+        position: usize,
+        slice: ArrivingSlice,
+        discards: &Discards,
+        cache: &mut SampleCache,
+    ) -> Admission {
+        let Some(&sample) = slice.samples.get(position).filter(|&&it| !cache.plan().holds(it)) else {
+            return Admission::Answer;
+        };
+        if cache.plan().is_pinned(sample) {
+            return make_room_for(position, slice, discards, cache);
+        }
+        let is_to_come = position >= slice.begun || cache.plan().is_on_its_way(sample);
+        if is_to_come {
+            cache.unpin_discards();
+            let since = *self.waiting_since.get_or_insert(self.now);
+            if self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
+                return Admission::Wait;
+            }
+        }
+        let end = if is_to_come { slice.samples.len() } else { slice.begun };
+        let (most, mut bytes) = (1 + cache.plan().slice_progress().1 as usize / AHEAD_ROUND_DIVISOR, 0);
+        for ahead in (position..end).take(most).filter(|&it| it == position || !discards.contains(it)) {
+            let (next, plan) = (slice.samples[ahead], cache.plan());
+            let size = cache.sizes().bounds(next).1;
+            bytes += size;
+            if ahead > position && (bytes > AHEAD_BYTES || !plan.has_room_to_pin(size)) {
+                break;
+            }
+            if is_to_come && !plan.holds(next) {
+                cache.stop_awaiting(next);
+            }
+            cache.pin(next);
+        }
+        self.progress = StreamProgress::of(cache);
+        make_room_for(position, slice, discards, cache)
+    }
+}
+
+impl StreamProgress {
+    fn of(cache: &SampleCache) -> Self {
+        Self { plans: cache.plans(), awaited: cache.plan().awaited_records() }
+    }
+}
+
+/// Lets go of the samples that will be read last, until all that is pinned fits. They are fetched in their turn.
+fn make_room_for(
+    position: usize,
+    slice: ArrivingSlice,
+    discards: &Discards,
+    cache: &mut SampleCache,
+) -> Admission {
+    let sample = slice.samples[position];
+    if !cache.plan().has_room_to_pin(0) && !discards.has_heard_any() && cache.plan().holds(slice.samples[0]) {
+        cache.unpin(sample);
+        return Admission::NoRoom;
+    }
+    for &other in slice.samples.iter().rev().filter(|&&other| other != sample) {
+        if cache.plan().has_room_to_pin(0) {
+            break;
+        }
+        cache.unpin_discards();
+        if cache.plan().holds(other) {
+            cache.unpin(other);
+        }
+    }
+    Admission::Answer
+}
