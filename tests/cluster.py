@@ -179,9 +179,8 @@ class Cluster:
         self._restarted = []
         listing = self.run / "cluster.json"
         listing.unlink(missing_ok=True)
-        self._up = self._spawn(
-            [program, "up", "--corpus", corpus, "--dir", run, "--workers", workers, *flags]
-        )
+        given = [] if "--source" in flags else ["--corpus", corpus]
+        self._up = self._spawn([program, "up", *given, "--dir", run, "--workers", workers, *flags])
         self.pid = Pid(self._up.pid)
         try:
             wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")

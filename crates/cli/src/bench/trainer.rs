@@ -16,12 +16,15 @@ use reshuffle_program::host::random;
 
 /// A trainer that is ahead of its time sleeps, and discards what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);
+const DISCARDS_A_ROUND: usize = 16;
 
 pub struct Training {
     pub epochs: Range<Epoch>,
     pub time: Duration,
     pub spread: f64,
     pub discard: bool,
+    /// With several, trainers must discard, and within each round.
+    pub rounds: u32,
 }
 
 /// Sums up a set of (key, hash) pairs in any order. Slices whose checksums add up to the manifest's hold
@@ -70,10 +73,12 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
                 checksum.plus(Checksum::of(slice.key(position, on_wait)?, slice.hash(position, on_wait)?));
             let ahead =
                 time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
+            let needs_room = training.rounds > 1
+                && (position + 1 - discarded) * DISCARDS_A_ROUND * training.rounds as usize >= slice.len();
+            if needs_room || (training.discard && ahead >= STEP) {
+                slice.discard(std::mem::replace(&mut discarded, position + 1)..position + 1)?;
+            }
             if ahead >= STEP {
-                if training.discard {
-                    slice.discard(std::mem::replace(&mut discarded, position + 1)..position + 1)?;
-                }
                 thread::sleep(ahead);
             }
         }

@@ -59,6 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         time: args.train_s,
         spread: args.train_spread,
         discard: args.discard,
+        rounds: args.job.grid.rounds(),
     };
     let corpus = args.corpus.spec(args.job.seed)?;
     let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;

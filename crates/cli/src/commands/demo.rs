@@ -51,7 +51,8 @@ pub fn run(args: Args) -> Result<()> {
         show_rate(job.rate)
     )?;
 
-    let training = Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false };
+    let training =
+        Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false, rounds: 1 };
     let corpus = CorpusSpec {
         waiver: Default::default(),
         location: Location::Folder(folder.path().into()),

@@ -1,0 +1,83 @@
+"""Epochs that take several streams: those that come in rounds, and those of weighted sources."""
+
+import pytest
+
+from cluster import in_parallel, write_corpus
+from grid_runs import data_file, passes, planned, read, train, wipe
+
+SMALL_DISKS = ["--readers", 8, "--rounds", 8, "--spare", 0.25]
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    return write_corpus(tmp_path / "corpus", samples=2399, sample_bytes=6000)
+
+
+@pytest.mark.parametrize(("transport", "most"), [("relay", 0.85), ("multicast", 0.88), ("peers", 0.72)])
+def test_a_corpus_larger_than_the_disks_is_read_whole(up, corpus, transport, most):
+    cluster = up(4, *SMALL_DISKS, "--transport", transport)
+    train(cluster, corpus, range(3))
+    assert max(passes(cluster, corpus, range(1, 3))) < most
+    on_disks = sum(data_file(cluster, worker).stat().st_size for worker in cluster.workers)
+    assert on_disks <= sum(map(len, corpus.values())) / 2
+
+
+def test_a_rank_that_runs_ahead_of_a_full_disk_gets_its_samples(up, corpus):
+    cluster = up(4, *SMALL_DISKS)
+    for part in cluster.epoch(3).values():
+        assert read(part) == planned(cluster, corpus, part)
+    train(cluster, corpus, range(4, 5))
+
+
+def test_trainers_that_never_discard_are_told_to(up, corpus):
+    part = up(4, *SMALL_DISKS).epoch(0)["w0"]
+    with pytest.raises(ValueError, match="never discarded"):
+        list(part)
+
+
+def test_trainers_may_leave_an_epoch_unread(up, corpus):
+    cluster = up(4, *SMALL_DISKS)
+    cluster.epoch(0)
+    train(cluster, corpus, range(1, 2))
+    assert passes(cluster, corpus, range(1, 2))[0] < 0.85
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_a_wipe_and_a_new_master_in_mid_epoch_go_on_from_there(up, corpus, transport):
+    cluster = up(4, *SMALL_DISKS, "--transport", transport)
+    train(cluster, corpus, range(1))
+    parts = list(cluster.epoch(1).values())
+    before = in_parallel(lambda part: read(part, range(400)), parts)
+    wipe(cluster, "w1")
+    [master] = cluster.named("master")
+    cluster.kill(master)
+    cluster.restart(master)
+    after = in_parallel(lambda part: read(part, range(400, len(part))), parts)
+    for part, first, rest in zip(parts, before, after, strict=True):
+        assert first + rest == planned(cluster, corpus, part)
+    train(cluster, corpus, range(2, 3))
+    assert max(passes(cluster, corpus, range(1, 3))) < 1.3
+
+
+def test_other_members_resume_in_mid_epoch(up, corpus):
+    cluster = up(4, *SMALL_DISKS)
+    in_parallel(lambda part: read(part, range(300)), cluster.epoch(0).values())
+    cluster.command("members", "remove", "w3")
+    members = cluster.workers[:3]
+    parts = cluster.epoch(0, members, members=members, from_step=140).values()
+    assert in_parallel(read, parts) == [planned(cluster, corpus, part, "--from-step", 140) for part in parts]
+    train(cluster, corpus, range(1, 2), workers=members)
+
+
+@pytest.mark.parametrize(
+    ("flags", "most"),
+    [("", 0.25), ("--transport multicast", 0.26), ("--transport peers", 0.01), ("--rounds 2", 0.27)],
+)
+def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
+    corpus, sources = {}, []
+    for name, samples, weight in [("web", 1801, 0.3), ("code", 907, 1), ("books", 307, 2.5)]:
+        corpus |= {f"{name}/{key}": it for key, it in write_corpus(tmp_path / name, samples, 6000).items()}
+        sources += ["--source", f"{name}={tmp_path / name}", "--repeat", f"{name}={weight}"]
+    cluster = up(5, "--readers", 5, *sources, *flags.split(), corpus=tmp_path)
+    train(cluster, corpus, range(6), early_start=True)
+    assert max(passes(cluster, corpus, range(4, 6))) < most
