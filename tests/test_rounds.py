@@ -4,6 +4,7 @@ import pytest
 
 from cluster import in_parallel, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
+from reshuffle.errors import Refused
 
 SMALL_DISKS = ["--readers", 8, "--rounds", 8, "--spare", 0.25]
 
@@ -31,7 +32,7 @@ def test_a_rank_that_runs_ahead_of_a_full_disk_gets_its_samples(up, corpus):
 
 def test_trainers_that_never_discard_are_told_to(up, corpus):
     part = up(4, *SMALL_DISKS).epoch(0)["w0"]
-    with pytest.raises(ValueError, match="never discarded"):
+    with pytest.raises(Refused, match="never discarded"):
         list(part)
 
 
