@@ -72,6 +72,9 @@ def argument_parser(description):
         "--kill", metavar="NODE", help="such as m0 or s0: killed once in mid-stream, and restarted"
     )
     group.add_argument("--wipe", metavar="WORKER", help="likewise, and its disk is emptied")
+    group.add_argument(
+        "--fault-at", type=float, default=1.4, metavar="T", help="3.4 is 40%% into the stream for epoch 3"
+    )
     return parser
 
 
@@ -227,7 +230,10 @@ def train_on_all(workers, options, news):
 
 def inject_fault(job, options):
     def is_in_mid_stream(status):
-        return status["epoch"] is not None and status["next"]["sent"] >= 0.4
+        return (
+            status["epoch"] is not None
+            and status["next"]["epoch"] + status["next"]["sent"] >= options.fault_at
+        )
 
     if victim := options.kill or options.wipe:
         job.await_status(is_in_mid_stream)
