@@ -51,6 +51,6 @@ impl Label {
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {
-        bytes.len() as u64 == self.size && blake3::hash(bytes) == self.hash
+        bytes.len() as u64 == self.size && crate::hash::hash(bytes) == self.hash
     }
 }

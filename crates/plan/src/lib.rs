@@ -5,6 +5,7 @@ mod bundle;
 mod disk_plan;
 pub mod grid;
 mod grid_layout;
+pub mod hash;
 mod ids;
 mod independent;
 mod job;

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::transport::{Burst, ChunkId, FetchId};
 
-/// The most that is read ahead for one batch at a time.
+/// The most that is read ahead for one batch at a time, unless its first item is more.
 pub(super) const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
 /// What a read under way counts for at least, however small its sample.
 const LEAST_READ_BYTES: u64 = 32 << 10;

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use reshuffle_multicast::framing::{header_digest, shard_limit};
-use reshuffle_plan::Label;
+use reshuffle_plan::{Label, bits};
 use reshuffle_samples::{Corpus, ReadError, Reads, SampleReader};
 use reshuffle_wire::{
     block::{Header, MAX_PAYLOAD_BYTES},
@@ -24,6 +24,8 @@ use super::batch::{AHEAD_BYTES, Batch, BatchKind, EncodedBlock, Item, PartialIte
 const TURN_BYTES: usize = MAX_PAYLOAD_BYTES as usize / 2;
 /// About half of a core's own cache.
 const PIECE_BUFFER_BYTES: usize = 768 << 10;
+/// So much of one item is read from an object store in one request for each sample.
+const REMOTE_ITEM_BYTES: usize = 16 << 20;
 /// Holds the buffers of all the blocks that are being made, ready or crossing at 100 Gbit/s. They all come back whenever
 /// the stream pauses, and any that were freed would have their pages faulted in anew.
 const BUFFER_POOL_BYTES: usize = 384 << 20;
@@ -48,9 +50,8 @@ struct OpenBlock<'a> {
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
         let (blocks_made, reads_made) = Default::default();
-        // Each read from an object store is a request.
         let pieces =
-            PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { usize::MAX });
+            PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
         Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), pieces }
     }
 
@@ -74,12 +75,15 @@ impl Encoder {
         let (mut samples, mut bytes) = (Vec::new(), 0);
         for item in &batch.items {
             // An error here is met again, and reported, in its item's turn.
-            let Ok(header) = header_of(&*self.corpus, item) else { break };
-            bytes += header.labels.iter().map(|label| label.size).sum::<u64>();
-            if header.stripes() > 1 || bytes > AHEAD_BYTES {
+            let Ok(OpenBlock { layout, .. }) = open_block(&*self.corpus, item, 0, None) else { break };
+            let labels = || bits(layout.summed).map(|sample| &layout.header.labels[sample]);
+            bytes += labels().map(|label| label.size).sum::<u64>();
+            if layout.header.stripes() > 1
+                || bytes > if samples.is_empty() { REMOTE_ITEM_BYTES as u64 } else { AHEAD_BYTES }
+            {
                 break;
             }
-            samples.extend(&item.samples);
+            samples.extend(bits(layout.summed).map(|sample| item.samples[sample]));
         }
         if samples.is_empty() {
             return Some(batch);
@@ -110,8 +114,8 @@ impl Encoder {
     fn encode(&mut self, blocks: &[OpenBlock], batch: &mut Batch) -> Result<(), ReadError> {
         // The disk then has all of the turn's reads in its queue at once.
         for OpenBlock { layout, readers } in blocks {
-            for (sample, reader) in readers.iter().enumerate() {
-                reader.prefetch(layout.header.span(sample));
+            for sample in bits(layout.summed) {
+                readers[sample].prefetch(layout.header.span(sample));
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
         }
@@ -158,13 +162,13 @@ impl Encoder {
         batch: &mut Batch,
     ) -> Result<(), ReadError> {
         let header = &block.layout.header;
-        let ahead = batch.ahead.drain(..header.labels.len().min(batch.ahead.len()));
+        let ahead = batch.ahead.drain(..(block.layout.summed.count_ones() as usize).min(batch.ahead.len()));
         let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
         // The batch gets the hashers back only with a whole stripe, so what is read again is hashed again.
         let mut hashers = batch.partial.as_ref().map(|it| it.hashers.clone()).unwrap_or_default();
         block.layout.encode(id, message, &mut self.pieces, |sample, offset, into| {
-            match ahead.get(sample) {
-                Some(bytes) => into.copy_from_slice(&bytes[offset as usize..][..into.len()]),
+            match bits(block.layout.summed).zip(&ahead).find(|(it, _)| *it == sample) {
+                Some((_, bytes)) => into.copy_from_slice(&bytes[offset as usize..][..into.len()]),
                 None => block.readers[sample].read_at(offset, into)?,
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
@@ -251,9 +255,4 @@ fn hash_piece(hasher: &mut blake3::Hasher, label: &Label, offset: u64, piece: &[
         hasher.update(piece);
     }
     hasher.count() < label.size || hasher.finalize() == label.hash
-}
-
-fn header_of(corpus: &dyn Corpus, item: &Item) -> Result<Header, ReadError> {
-    let labels = item.samples.iter().map(|&sample| corpus.label(sample)).collect::<Result<_, _>>()?;
-    Ok(Header::new(labels, item.packets.clone(), 0))
 }

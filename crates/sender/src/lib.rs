@@ -22,6 +22,7 @@ mod planner;
 mod pool;
 mod queue;
 mod read_errors;
+mod recent;
 mod relay_transport;
 mod repair;
 mod stream;

@@ -22,8 +22,8 @@ use super::{
 /// Small enough to keep many readers busy, large enough to make a thread's wake-up worth while.
 const BATCH_BYTES: u64 = 512 << 10;
 const BATCH_ITEMS: usize = 512;
-/// A task begins no further segment once it has made this many batches. Planning late keeps memory small,
-/// and codes against the newest map.
+/// A task begins no further segment once it has made this many batches, or as many as the encoders have.
+/// Planning late keeps memory small, and codes against the newest map.
 const TASK_BATCHES: usize = 32;
 
 /// The event loop's side of planning.
@@ -64,6 +64,7 @@ pub struct PlanTask {
     chunks: Vec<(ChunkId, Range<u32>)>,
     changes: Changes,
     tables: Option<Box<Tables>>,
+    wanted_batches: usize,
     planned: Vec<PlannedSegment>,
 }
 
@@ -109,7 +110,7 @@ impl Planner {
     }
 
     /// A task for the next unplanned segments, if there are any and no task is running.
-    pub fn start(&mut self, assignment: &Assignment) -> Option<PlanTask> {
+    pub fn start(&mut self, assignment: &Assignment, batches_under_way: usize) -> Option<PlanTask> {
         let Phase::Idle(tables) = &mut self.phase else { return None };
         let chunks: Vec<_> = assignment.unplanned().collect();
         if chunks.is_empty() {
@@ -117,7 +118,8 @@ impl Planner {
         }
         let (tables, changes) = (tables.take(), mem::take(&mut self.changes));
         self.phase = Phase::Running;
-        Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new() })
+        let wanted_batches = TASK_BATCHES.max(batches_under_way);
+        Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new(), wanted_batches })
     }
 
     /// Takes a task back, and returns what it has planned. Its chunks may have been abandoned since.
@@ -145,7 +147,7 @@ impl PlanTask {
                 let batches = tables.plan(self.goal, chunk, segment);
                 batches_made += batches.len();
                 self.planned.push(PlannedSegment { chunk, segment, batches });
-                if batches_made >= TASK_BATCHES {
+                if batches_made >= self.wanted_batches {
                     return;
                 }
             }

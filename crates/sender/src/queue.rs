@@ -16,12 +16,12 @@ use super::{
     throughput::Throughput,
 };
 
-/// Encoding pauses while what is ready would last so long, within these bounds.
-const READY_FOR: Duration = ms(5);
-const MIN_READY_BYTES: u64 = 16 << 20;
-const MAX_READY_BYTES: u64 = 128 << 20;
-/// Where reads are slow to come, it runs so far ahead of the link, if that is more than the pool asks for.
-const LEAD: Duration = ms(200);
+/// Encoding pauses while this much is ready, unless the lead is longer.
+const READY_BYTES: u64 = 16 << 20;
+/// It runs so far ahead of the link. That keeps the encoders busy while the event loop waits for a core.
+const LEAD: Duration = ms(15);
+/// Where reads are slow to come.
+const REMOTE_LEAD: Duration = ms(200);
 const MAX_LEAD_BYTES: u64 = 768 << 20;
 
 pub struct SendQueue<T> {
@@ -57,8 +57,13 @@ impl<T> SendQueue<T> {
         self.waiting.push_front(batch);
     }
 
-    pub fn waiting_batches(&self) -> usize {
-        self.waiting.len()
+    /// Whether fewer batches wait than the pool has, or should have.
+    pub fn is_running_low(&self, pool: &dyn TaskPool) -> bool {
+        self.waiting.len() < pool.width().max(self.encoding)
+    }
+
+    pub fn batches_under_way(&self) -> usize {
+        self.encoding
     }
 
     pub fn is_encoding(&self) -> bool {
@@ -67,12 +72,9 @@ impl<T> SendQueue<T> {
 
     /// Whether the pool should be given another batch.
     pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
-        let max_ready_bytes = self.sent.bytes_in(READY_FOR).clamp(MIN_READY_BYTES, MAX_READY_BYTES);
-        let lead_bytes = match pool.lead_bytes() {
-            0 => 0,
-            least => self.sent.bytes_in(LEAD).min(MAX_LEAD_BYTES).max(least),
-        };
-        (self.ready_bytes < max_ready_bytes && self.encoding < pool.width())
+        let lead = if pool.lead_bytes() == 0 { LEAD } else { REMOTE_LEAD };
+        let lead_bytes = self.sent.bytes_in(lead).min(MAX_LEAD_BYTES).max(pool.lead_bytes());
+        (self.ready_bytes < READY_BYTES && self.encoding < pool.width())
             || self.ready_bytes + self.encoding_bytes < lead_bytes
     }
 

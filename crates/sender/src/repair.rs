@@ -13,12 +13,12 @@ use reshuffle_wire::{
     relay::Receivers,
     repair::{ParityTask, RepairMode, RepairRecipients, RepairRequest, SentBlock},
 };
-use rustc_hash::FxHashMap;
 
 use super::{
     batch::{Batch, BatchKind, EncodedBlock, Item},
     kept_frames::KeptFrames,
     pool::{Task, TaskPool},
+    recent::Recent,
     transport::{Asker, Burst, Transport},
 };
 
@@ -34,8 +34,7 @@ pub struct RepairCache {
     /// cold memory.
     link_loses: bool,
     /// Each with when it was made.
-    blocks: FxHashMap<u32, (EncodedBlock, Time)>,
-    oldest_first: VecDeque<u32>,
+    blocks: Recent<(EncodedBlock, Time)>,
     frames: KeptFrames,
     /// As of the last poll.
     now: Time,
@@ -51,8 +50,7 @@ impl RepairCache {
         Self {
             mode: RepairMode::default(),
             link_loses: false,
-            blocks: FxHashMap::default(),
-            oldest_first: VecDeque::new(),
+            blocks: Recent::new(MAX_BLOCKS),
             frames: KeptFrames::new(memory),
             now: Time::ZERO,
             waiting: Vec::new(),
@@ -74,12 +72,6 @@ impl RepairCache {
         }
         let (number, bytes) = (encoded.block.id.number, encoded.block.message().len());
         self.blocks.insert(number, (encoded, self.now));
-        self.oldest_first.push_back(number);
-        if self.oldest_first.len() > MAX_BLOCKS
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.blocks.remove(&oldest);
-        }
         self.count_frames(number, bytes);
     }
 
@@ -92,7 +84,7 @@ impl RepairCache {
     pub fn age(&mut self, now: Time) {
         self.now = now;
         while let Some(number) = self.frames.pop_excess(now) {
-            if let Some((encoded, _)) = self.blocks.get_mut(&number) {
+            if let Some((encoded, _)) = self.blocks.get_mut(number) {
                 encoded.block.drop_frames();
             }
         }
@@ -108,7 +100,7 @@ impl RepairCache {
         out: &mut Outbox,
     ) {
         self.link_loses = true;
-        let Some((EncodedBlock { block, item, .. }, _)) = self.blocks.get_mut(&request.block.number) else {
+        let Some((EncodedBlock { block, item, .. }, _)) = self.blocks.get_mut(request.block.number) else {
             tracing::debug!(block = request.block.number, "cannot repair a block that is no longer kept");
             return transport.end_repair(asker, request.block, out);
         };
@@ -142,7 +134,8 @@ impl RepairCache {
         let number = request.block.number;
         if !self.is_awaited(number) {
             tracing::debug!(block = number, "will encode a block again for a repair");
-            let (EncodedBlock { item, stripe, mtu, payload_bytes, .. }, made_at) = &self.blocks[&number];
+            let (EncodedBlock { item, stripe, mtu, payload_bytes, .. }, made_at) =
+                self.blocks.get_mut(number).expect("it is kept");
             self.frames.count_miss(self.now - *made_at, *payload_bytes as usize);
             let kind = BatchKind::Reencode { number, stripe: *stripe };
             let mut batch = Batch::new(kind, [Item { span: None, ..item.clone() }].into());
@@ -160,7 +153,7 @@ impl RepairCache {
     pub fn end_waiting(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
         self.to_reencode.clear();
         let lacks_frames = |(_, request): &mut (Asker, RepairRequest)| {
-            self.blocks.get(&request.block.number).is_none_or(|(it, _)| it.block.message().is_empty())
+            self.blocks.get_mut(request.block.number).is_none_or(|(it, _)| it.block.message().is_empty())
         };
         for (asker, request) in self.waiting.extract_if(.., lacks_frames) {
             transport.end_repair(asker, request.block, out);
@@ -204,7 +197,7 @@ impl RepairCache {
         out: &mut Outbox,
     ) {
         let waiting: Vec<_> = self.waiting.extract_if(.., |(_, it)| it.block.number == number).collect();
-        let (Some((kept, _)), Some(fresh)) = (self.blocks.get_mut(&number), fresh) else {
+        let (Some((kept, _)), Some(fresh)) = (self.blocks.get_mut(number), fresh) else {
             for (asker, request) in waiting {
                 transport.end_repair(asker, request.block, out);
             }

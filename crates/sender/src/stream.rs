@@ -76,9 +76,9 @@ impl StreamSender {
     /// Gives the pool batches to encode, and has more planned before those run out.
     pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
         self.queue.submit(pool, sizes);
-        if self.queue.waiting_batches() < pool.width()
+        if self.queue.is_running_low(pool)
             && let Some(assignment) = &self.assignment
-            && let Some(task) = self.planner.start(assignment)
+            && let Some(task) = self.planner.start(assignment, self.queue.batches_under_way())
         {
             pool.submit(Task::Plan(Box::new(task)));
         }

@@ -103,9 +103,9 @@ fn encode(encoder: &mut Encoder, mut batch: Box<Batch>, again: &Sender<Box<Batch
 }
 
 impl TaskPool for SenderThreads {
-    /// More than there are encoders, so that none idles while the event loop is busy.
+    /// A few more than there are encoders, so that none idles while the event loop is busy.
     fn width(&self) -> usize {
-        self.encoders + self.encoders.min(32)
+        self.encoders + self.encoders.min(8)
     }
 
     fn lead_bytes(&self) -> u64 {

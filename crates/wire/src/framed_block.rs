@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::bits;
+use reshuffle_plan::{Mask, bits};
 use smallvec::SmallVec;
 
 use crate::{
@@ -19,6 +19,8 @@ use crate::{
 pub struct FramedBlock {
     pub header: Header,
     pub sharding: Sharding,
+    /// The samples that are in some packet. Of the others it has only the labels.
+    pub summed: Mask,
     written_header: Vec<u8>,
     message_head: Vec<u8>,
 }
@@ -31,7 +33,6 @@ pub struct PieceBuffer {
 }
 
 impl PieceBuffer {
-    /// With `usize::MAX`, each sample's part of a block is read at once.
     pub fn of_at_most(max_bytes: usize) -> Self {
         Self { bytes: Vec::new(), max_bytes }
     }
@@ -43,7 +44,8 @@ impl FramedBlock {
         let mut written_header = Vec::with_capacity(256);
         header.write(&mut written_header);
         let sharding = sharding(written_header.len() + header.payload_bytes());
-        Self { header, sharding, written_header, message_head: frames_head(sharding.framed_bytes()) }
+        let summed = header.packets.iter().fold(0, |all, packet| all | packet);
+        Self { header, sharding, summed, written_header, message_head: frames_head(sharding.framed_bytes()) }
     }
 
     pub fn written_header(&self) -> &[u8] {
@@ -54,7 +56,7 @@ impl FramedBlock {
         self.message_head.len() + self.sharding.framed_bytes()
     }
 
-    /// Fills `message`, which has [`Self::message_bytes`]. `read(sample, offset, into)` is called for each sample's
+    /// Fills `message`, which has [`Self::message_bytes`]. `read(sample, offset, into)` is called for each summed sample's
     /// pieces in order, and once for a sample that has none.
     pub fn encode<E>(
         &self,
@@ -70,25 +72,23 @@ impl FramedBlock {
         frames.set(0..payload_at, &[&self.written_header]);
 
         let (header, packets) = (&self.header, self.header.packet_ranges());
-        let spans: SmallVec<[_; 8]> = (0..header.labels.len()).map(|sample| header.span(sample)).collect();
-        let longest = spans.iter().map(|span| (span.end - span.start) as usize).max().unwrap_or(0);
-        if spans.len() == 1 && packets.len() == 1 && self.sharding.originals == 1 {
-            read(0, spans[0].start, &mut frames.bytes[self.sharding.header_bytes() + payload_at..])?;
+        let spans: SmallVec<[_; 8]> = bits(self.summed).map(|sample| (sample, header.span(sample))).collect();
+        let longest = spans.iter().map(|(_, span)| (span.end - span.start) as usize).max().unwrap_or(0);
+        if let ([(sample, span)], 1, 1) = (&spans[..], packets.len(), self.sharding.originals) {
+            read(*sample, span.start, &mut frames.bytes[self.sharding.header_bytes() + payload_at..])?;
         } else {
             // BLAKE3 is fastest on powers of two.
-            let piece_bytes = longest.clamp(1, 1 << (buffer.max_bytes / spans.len()).ilog2());
+            let piece_bytes = longest.clamp(1, 1 << (buffer.max_bytes / spans.len().max(1)).ilog2());
             buffer.bytes.resize(buffer.bytes.len().max(spans.len() * piece_bytes), 0);
             for from in (0..longest.max(1)).step_by(piece_bytes) {
                 let piece_of = |bytes: usize| bytes.saturating_sub(from).min(piece_bytes);
-                let mut pieces = SmallVec::<[&[u8]; 8]>::new();
-                for (sample, (span, room)) in
-                    spans.iter().zip(buffer.bytes.chunks_mut(piece_bytes)).enumerate()
-                {
+                let mut pieces = SmallVec::<[&[u8]; 8]>::from_elem(&[], header.labels.len());
+                for (&(sample, ref span), room) in spans.iter().zip(buffer.bytes.chunks_mut(piece_bytes)) {
                     let piece = &mut room[..piece_of((span.end - span.start) as usize)];
                     if from == 0 || !piece.is_empty() {
                         read(sample, span.start + from as u64, piece)?;
                     }
-                    pieces.push(piece);
+                    pieces[sample] = piece;
                 }
                 for (&packet, range) in header.packets.iter().zip(&packets) {
                     let terms: SmallVec<[_; 8]> = bits(packet).map(|sample| pieces[sample]).collect();
@@ -136,7 +136,7 @@ mod tests {
     use std::convert::Infallible;
 
     use proptest::{prelude::*, test_runner::RngSeed};
-    use reshuffle_plan::{Label, Mask};
+    use reshuffle_plan::Label;
 
     use super::*;
     use crate::{block, pool::Pool, repair::SentBlock};

@@ -11,6 +11,7 @@ use reshuffle_multicast::{
 use reshuffle_node::LinkId;
 use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 pub struct DatagramSender {
     groups: Groups,
@@ -30,7 +31,7 @@ struct Directory {
 /// How a block reaches its receivers.
 pub struct Route {
     pub links: Vec<LinkId>,
-    ids: Vec<ReceiverId>,
+    ids: SmallVec<[ReceiverId; 16]>,
     group: Ipv4Addr,
 }
 
@@ -67,13 +68,13 @@ impl DatagramSender {
                 .map(|(at, (&link, name))| (link, (at, receiver_id(name))))
                 .collect(),
         });
-        let (places, ids): (Vec<_>, Vec<_>) = links.iter().map(|link| workers[link]).unzip();
+        let (places, ids): (SmallVec<[_; 16]>, _) = links.iter().map(|link| workers[link]).unzip();
         Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
     }
 
     /// A [`SHORT_DATAGRAM`] for one worker, with its group.
     pub fn short(&mut self, link: LinkId) -> (Ipv4Addr, UnsealedBurst) {
-        let ids = Vec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
+        let ids = SmallVec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
         let route = Route { links: vec![link], ids, group: self.groups.address(EVERYBODY) };
         self.address(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len())
     }

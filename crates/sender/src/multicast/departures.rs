@@ -10,9 +10,9 @@ use crate::throughput::Throughput;
 /// Makes a thread's wake-up worth while.
 const BATCH_BYTES: u64 = 512 << 10;
 /// So much is under way, which keeps the threads busy while the event loop is not. A repair waits behind it.
-const WINDOW: Duration = ms(4);
+const WINDOW: Duration = ms(8);
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
+const MAX_WINDOW_BYTES: u64 = 96 << 20;
 
 /// Batches go in any order. A `Sequel` comes back once all datagrams that were added before it have gone.
 pub struct Departures<Sequel> {
@@ -51,8 +51,14 @@ impl<Sequel> Departures<Sequel> {
         self.sequels.push_back((self.next_batch() + u64::from(!self.gathered.is_empty()), sequel));
     }
 
-    /// Hands over what has been added.
-    pub fn flush(&mut self, out: &mut Outbox) {
+    /// As in Nagle's algorithm, a short batch waits while others are under way.
+    pub fn flush_unless_busy(&mut self, out: &mut Outbox) {
+        if self.bytes - self.gathered_bytes < BATCH_BYTES {
+            self.flush(out);
+        }
+    }
+
+    fn flush(&mut self, out: &mut Outbox) {
         if !self.gathered.is_empty() {
             let (batch, bursts) = (self.next_batch(), self.gathered.drain(..).collect());
             self.batch_bytes.push_back(mem::take(&mut self.gathered_bytes));

@@ -202,7 +202,7 @@ impl MulticastTransport {
             self.share.count_sent(sent_bytes);
             self.throughput.count(now, sent_bytes);
         }
-        self.departures.flush(out);
+        self.departures.flush_unless_busy(out);
     }
 
     /// Returns the bytes on the wire.

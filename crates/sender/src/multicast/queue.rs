@@ -30,8 +30,8 @@ const MAX_TURN_TAKES: Duration = ms(5);
 const WINDOW: Duration = ms(50);
 /// On a fast link that is cut to so many bytes, but not below a few of the timer's ticks.
 const USUAL_WINDOW_BYTES: u64 = 16 << 20;
-const SHORTEST_WINDOW: Duration = ms(3);
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
+const SHORTEST_WINDOW: Duration = ms(6);
+const MAX_WINDOW_BYTES: u64 = 96 << 20;
 /// A sender that was kept from its core makes up for so much lost time. More would be a flood.
 const CATCH_UP: Duration = ms(20);
 const MAX_REPAIR_BYTES: u64 = 64 << 20;
@@ -85,10 +85,16 @@ impl Transmission {
 
 impl Content {
     pub fn multicast(burst: Burst, chunk: Option<ChunkId>) -> Self {
-        let (_, tail) =
-            decode_head::<FromRelay>(&burst.frames[LENGTH_BYTES..]).expect("we made this message");
-        let frame_bytes = frames(tail).flatten().next().expect("a burst has a frame").bytes.len();
-        let unsent = burst.frames.slice_ref(tail);
+        // The frames lie in another core's cache, so they are read only if need be.
+        let (bytes, frame_bytes) = match burst.announcement.and_then(|it| it.sharding()) {
+            Some(sharding) => (sharding.framed_bytes(), sharding.header_bytes() + sharding.bytes_of(0)),
+            None => {
+                let (_, tail) =
+                    decode_head::<FromRelay>(&burst.frames[LENGTH_BYTES..]).expect("we made this message");
+                (tail.len(), frames(tail).flatten().next().expect("a burst has a frame").bytes.len())
+            }
+        };
+        let unsent = burst.frames.slice(burst.frames.len() - bytes..);
         Self::Multicast(Box::new(Transmission { burst, chunk, route: None, unsent, frame_bytes }))
     }
 

@@ -118,7 +118,7 @@ impl MulticastReceiver {
 /// How often any UDP socket of this machine has had no room for what arrived. A socket's own count of drops
 /// is of no use here, since it includes all that its filter turned down.
 pub fn receive_buffer_overflows() -> io::Result<u64> {
-    let table = fs::read_to_string("/proc/self/net/snmp")?;
+    let table = fs::read_to_string("/proc/thread-self/net/snmp")?;
     let mut rows = table.lines().filter(|line| line.starts_with("Udp: ")).map(str::split_whitespace);
     let count = rows.next().zip(rows.next()).and_then(|(names, values)| {
         names.zip(values).find(|&(name, _)| name == "RcvbufErrors")?.1.parse().ok()

@@ -22,6 +22,7 @@ use reshuffle_multicast::{
     groups::Groups,
 };
 use reshuffle_plan::bits;
+use reshuffle_shell::multicast::receive_buffer_overflows;
 use reshuffle_wire::{
     block::Header,
     frame::{Frame, Incarnation, frames},
@@ -57,6 +58,8 @@ pub struct Audit {
     announced: usize,
     with_gaps: usize,
     checked: usize,
+    /// Of the far host's sockets. Gaps are then no fault of the sender's.
+    overflows: u64,
 }
 
 impl Auditor {
@@ -104,6 +107,8 @@ impl Auditor {
             self.hear(socket, &mut blocks, stop).inspect_err(|_| stop.store(true, Ordering::Relaxed))?;
             Ok(blocks)
         };
+        let overflows = || bench.far.run(|| Ok(receive_buffer_overflows()?));
+        let overflows_before = overflows()?;
         let parts: Vec<Blocks> = bench.far.run(|| {
             thread::scope(|scope| {
                 let all = Vec::from_iter(self.sockets.iter().map(|socket| scope.spawn(move || hear(socket))));
@@ -113,7 +118,12 @@ impl Auditor {
         let announced = self.announced.lock().expect("no holder panics");
         let with_gaps =
             announced.iter().filter(|it| !parts.iter().any(|part| part.whole.contains(it))).count();
-        Ok(Audit { announced: announced.len(), with_gaps, checked: parts.iter().map(|it| it.checked).sum() })
+        Ok(Audit {
+            overflows: overflows()? - overflows_before,
+            announced: announced.len(),
+            with_gaps,
+            checked: parts.iter().map(|it| it.checked).sum(),
+        })
     }
 
     fn hear(&self, socket: &Socket, blocks: &mut Blocks, stop: &AtomicBool) -> Result<()> {
@@ -154,7 +164,8 @@ impl Auditor {
 
 impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "gaps in {} of {} blocks, {} checked", self.with_gaps, self.announced, self.checked)
+        let Self { announced, with_gaps, checked, overflows } = self;
+        write!(f, "{overflows} overflows, gaps in {with_gaps} of {announced} blocks, {checked} checked")
     }
 }
 
