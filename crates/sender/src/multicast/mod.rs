@@ -14,12 +14,14 @@
 //! | `announcer` | the announcements that wait to share a packet |
 //! | `queue` | what goes next, and when |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+//! | `descent` | whether a rate that keeps sinking has to |
 //! | `receiver_pace` | how fast one worker may be sent to |
 //! | `share` | whether that share is used |
 
 mod announcer;
 mod datagrams;
 mod departures;
+mod descent;
 mod queue;
 mod rate;
 mod receiver_pace;

@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use reshuffle_node::{LinkId, Time, machine::ms};
 use rustc_hash::FxHashMap;
 
+use super::descent::{Descent, Verdict};
+
 /// The frames that are announced and those that are asked for are compared over this long.
 const INTERVAL: Duration = ms(100);
 /// Fewer say too little, and the interval goes on.
@@ -25,6 +27,10 @@ const RECOVERY: f64 = 1.015;
 /// So long after a cut, whatever caused it has passed, and the rate rises faster.
 const FAST_RECOVERY_AFTER: Duration = ms(3000);
 const FAST_RECOVERY: f64 = 1.05;
+/// Once so many times what was delivered before the cut gets through, the rate rises by the time that an interval took, up to
+/// this factor. On a narrow link that is seconds.
+const BOTTLENECK_IS_GONE_FROM: f64 = 1.3;
+const FASTEST_RECOVERY: f64 = 2.0;
 /// A cut has made no difference if loss and delivery are both within this share of what they were.
 const UNCHANGED_WITHIN: f64 = 0.3;
 /// Or if chance explains the change, at so many standard deviations.
@@ -55,7 +61,10 @@ pub struct RateController {
     /// What a cut did not cure, and until when that holds.
     incurable: (Frames, Time),
     trial: Option<Trial>,
+    descent: Option<Descent>,
     cut_at: Time,
+    /// The bits a second that got through before that cut.
+    delivered: f64,
     /// The interval before lost too much. One alone may be a stall that has passed.
     was_lossy: bool,
     /// That interval's, unless a cut has come since.
@@ -227,9 +236,26 @@ impl RateController {
         let interval = mem::replace(&mut self.interval, Interval { began_at: now, ..Interval::default() });
         let Some(common) = self.common_frames(&interval) else { return };
         let previous = mem::replace(&mut self.previous, common);
-        if self.trial.is_none_or(|trial| interval.began_at >= trial.judged_from) {
+        if let Some(verdict) = self.descent.as_mut().and_then(|it| it.judge(now, common.and(previous).loss()))
+        {
+            self.obey(now, verdict);
+        } else if self.trial.is_none_or(|trial| interval.began_at >= trial.judged_from) {
             self.judge(now, common, previous, &interval);
         }
+    }
+
+    fn obey(&mut self, now: Time, verdict: Verdict) {
+        (self.trial, self.was_lossy) = (None, false);
+        match verdict {
+            Verdict::Try(rate) => self.limit = Some(rate),
+            Verdict::Congested(rate) => self.cut_to(now, rate),
+            Verdict::Needless => (self.limit, self.descent) = (None, None),
+        }
+    }
+
+    fn cut_to(&mut self, now: Time, limit: f64) {
+        (self.limit, self.cut_at) = (Some(limit), now);
+        (self.positions, self.previous) = Default::default();
     }
 
     /// Adds the interval to each worker's history, and returns its frames at those that do not stand out.
@@ -278,183 +304,28 @@ impl RateController {
                 trial.unwrap_or(Trial { before: frames, limit_before, share: 1.0, ..Trial::default() });
             let (cuts, share) = (trial.cuts + 1, trial.share * delivered);
             self.trial = Some(Trial { cuts, share, judged_from: now + SETTLE_FOR, ..trial });
-            (self.limit, self.cut_at) = (Some(limit), now);
-            (self.positions, self.previous) = Default::default();
+            let rate = at_most(interval.lossy_rate);
+            self.delivered = rate * (1.0 - loss);
+            let descent = self.descent.get_or_insert(Descent::from(rate));
+            let limit = descent.cut(now, limit, limit <= LEAST_BITS_PER_SECOND, loss);
+            self.cut_to(now, limit);
         } else if !is_lossy {
-            let growth = if now < self.cut_at + FAST_RECOVERY_AFTER { RECOVERY } else { FAST_RECOVERY };
             let sent = at_most(self.bits_per_second());
+            let growth = if last_trial.is_some_and(|trial| trial.has_held) {
+                // That undoes the hold.
+                2.0
+            } else if now < self.cut_at + FAST_RECOVERY_AFTER {
+                RECOVERY
+            } else if sent < BOTTLENECK_IS_GONE_FROM * self.delivered {
+                FAST_RECOVERY
+            } else {
+                FAST_RECOVERY.powf((now - interval.began_at).div_duration_f64(INTERVAL)).min(FASTEST_RECOVERY)
+            };
             self.limit = self.limit.map(|limit| limit * growth).filter(|&limit| limit < 4.0 * sent);
+            self.descent.take_if(|descent| self.limit.is_none_or(|limit| descent.is_over_at(limit)));
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::{cell::Cell, collections::VecDeque};
-
-    use super::*;
-
-    const CAP: u64 = 800_000_000;
-
-    fn mean_rate(controller: &mut RateController, loss_at: impl Fn(u64, f64) -> f64) -> f64 {
-        mean_rate_if_requests_take(|_| Duration::ZERO, controller, loss_at)
-    }
-
-    /// The mean rate over the second half of 40 s, as a share of the cap, if each of nine workers loses so much.
-    fn mean_rate_if_requests_take(
-        delay_at: impl Fn(u64) -> Duration,
-        controller: &mut RateController,
-        loss_at: impl Fn(u64, f64) -> f64,
-    ) -> f64 {
-        controller.set_cap(Some(CAP));
-        let mut requests = VecDeque::new();
-        let (start, mut total) = (controller.sent_at, 0.0);
-        for step in 1..=4000 {
-            let (now, rate) = (start + ms(10 * step), controller.bits_per_second().unwrap());
-            let number = now.as_millis() as u32;
-            controller.count_sent(now, rate / 800);
-            for worker in 0..9 {
-                let loss = loss_at(worker, rate as f64 / CAP as f64).max(0.0);
-                controller.count_announced(LinkId(worker), number, 1000);
-                requests.push_back((now + delay_at(step), LinkId(worker), number, (1000.0 * loss) as usize));
-            }
-            while let Some((_, worker, number, frames)) = requests.pop_front_if(|it| it.0 <= now) {
-                controller.count_lost(worker, number, frames);
-            }
-            controller.adjust(now);
-            total += if step > 2000 { rate as f64 } else { 0.0 };
-        }
-        total / 2000.0 / CAP as f64
-    }
-
-    #[test]
-    fn the_rate_follows_a_slower_network_down_and_up_again() {
-        let controller = &mut RateController::default();
-        for carried in [0.5, 0.1, 0.7, 0.01, 1.0] {
-            let rate = mean_rate(controller, |_, rate| 1.0 - carried / rate);
-            assert!((0.95..1.1).contains(&(rate / carried)), "{rate} for {carried}");
-        }
-    }
-
-    #[test]
-    fn it_does_so_behind_long_queues_too() {
-        for delay in [50, 300, 600].map(ms) {
-            let rate = mean_rate_if_requests_take(
-                |_| delay,
-                &mut RateController::default(),
-                |_, rate| 1.0 - 0.5 / rate,
-            );
-            assert!((0.475..0.55).contains(&rate), "{rate} after {delay:?}");
-        }
-    }
-
-    #[test]
-    fn it_does_so_though_another_sender_takes_up_what_its_first_cut_frees() {
-        let calls = Cell::new(0);
-        let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 900 {
-            0..2 => 0.3,
-            _ => 1.0 - 0.7 / rate,
-        };
-        let controller = &mut RateController::default();
-        assert!((0.66..0.77).contains(&mean_rate(controller, loss_at)));
-        assert_eq!(controller.incurable.0.settled_loss(), 0.0);
-    }
-
-    #[test]
-    fn it_does_so_though_other_senders_hide_its_cuts_for_seconds() {
-        for (loss, late_steps) in [(0.3, 300), (0.5, 300), (0.7, 100), (0.7, 300)] {
-            let calls = Cell::new(0);
-            let loss_at = |_, rate: f64| match calls.replace(calls.get() + 1) / 9 < late_steps {
-                true => loss,
-                false => 1.0 - (1.0 - loss) / rate,
-            };
-            let controller = &mut RateController::default();
-            mean_rate(controller, loss_at);
-            assert_eq!(controller.incurable.1, Time::ZERO, "{loss} passed for incurable");
-        }
-    }
-
-    #[test]
-    fn a_cut_is_as_deep_as_the_loss_though_few_requests_fall_in_the_last_interval() {
-        let mut controller = RateController::default();
-        controller.set_cap(Some(CAP));
-        for (number, lost) in [(1, 950), (2, 50)] {
-            let now = INTERVAL * number;
-            controller.count_sent(now, CAP / 80);
-            controller.count_announced(LinkId(0), number, 1000);
-            controller.count_lost(LinkId(0), number, lost);
-            controller.adjust(now);
-        }
-        assert_eq!(controller.bits_per_second(), Some(CAP / 2));
-    }
-
-    #[test]
-    fn loss_of_all_or_most_slows_nobody_though_requests_come_in_bunches() {
-        for (loss, bunch_steps) in [(1.0, 3), (1.0, 7), (0.95, 3), (0.95, 7), (0.75, 7)] {
-            let delay_at = |step| ms(10 * (bunch_steps - step % bunch_steps));
-            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), |_, _| loss);
-            assert!(rate > 0.9, "{rate} if {loss} is lost");
-
-            let loss_at = |_, rate| 1.0 - (1.0 - loss).max(0.02) / rate;
-            let rate = mean_rate_if_requests_take(delay_at, &mut RateController::default(), loss_at);
-            assert!(rate < 1.2 * (1.0 - loss).max(0.02), "{rate} if {loss} is lost to congestion");
-        }
-    }
-
-    #[test]
-    fn a_moment_in_which_everything_is_lost_slows_nobody() {
-        let calls = Cell::new(0);
-        // For 30 ms in every 5 s.
-        let loss_at = |_, _| f64::from((27..54).contains(&(calls.replace(calls.get() + 1) % 4500)));
-        assert_eq!(mean_rate(&mut RateController::default(), loss_at), 1.0);
-    }
-
-    #[test]
-    fn neither_a_few_deaf_workers_nor_loss_at_any_rate_slows_the_rest() {
-        assert_eq!(mean_rate(&mut RateController::default(), |worker, _| f64::from(worker < 4)), 1.0);
-        for loss in [0.01, 0.2, 1.0] {
-            // Such loss is put to the test again now and then.
-            assert!(mean_rate(&mut RateController::default(), |_, _| loss) > 0.95, "{loss}");
-        }
-    }
-
-    #[test]
-    #[ignore = "a known issue"]
-    fn loss_that_wavers_at_any_rate_does_not_sink_the_rate() {
-        let calls = Cell::new(0);
-        // Each for 2 s.
-        let loss_at = |_, _| [0.05, 0.3][calls.replace(calls.get() + 1) / 1800 % 2];
-        let rate = mean_rate(&mut RateController::default(), loss_at);
-        assert!(rate > 0.2, "{rate}");
-    }
-
-    #[test]
-    #[ignore = "a known issue"]
-    fn the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down() {
-        let mut controller = RateController::default();
-        controller.set_cap(Some(CAP));
-        let mut number = 0;
-        // At a low rate, it takes seconds to send an interval's frames.
-        let mut interval = |controller: &mut RateController, lost| {
-            number += 1;
-            let now = HOLD_FOR * number;
-            controller.count_sent(now, controller.bits_per_second().unwrap() / 400);
-            controller.count_announced(LinkId(0), number, 1000);
-            controller.count_lost(LinkId(0), number, lost);
-            controller.adjust(now);
-        };
-        while !controller.trial.is_some_and(|trial| trial.has_held) {
-            interval(&mut controller, 1000);
-        }
-        (0..5).for_each(|_| interval(&mut controller, 0));
-        assert_eq!(controller.bits_per_second(), Some(CAP));
-    }
-
-    #[test]
-    fn near_total_loss_a_change_that_chance_explains_is_no_difference() {
-        let losing = |lost| Frames { announced: 1000.0, settled: 1000.0, lost };
-        let trial = Trial { before: losing(1000.0), cuts: 1, share: 0.5, ..Trial::default() };
-        assert!(trial.has_made_no_difference(losing(995.0)));
-        assert!(!trial.has_made_no_difference(losing(950.0)));
-    }
-}
+mod tests;
