@@ -8,8 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_shell::security::{Credentials, Security};
-use reshuffle_wire::access::Role;
+use reshuffle_shell::{
+    operator,
+    security::{Credentials, Security},
+};
+use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
 use tempfile::TempDir;
 
 use crate::{Args, corpus::Corpus, host::Host, node::Node};
@@ -34,7 +37,6 @@ pub struct Bench {
 #[derive(Clone, Copy)]
 pub enum Medium {
     Memory,
-    #[allow(dead_code)]
     Disk,
 }
 
@@ -74,6 +76,12 @@ impl Bench {
         let flags = format!("{} {format} --manifest {}", corpus.display(), manifest.display());
         self.run(&format!("index {flags}"))?;
         Ok(format!("--corpus {flags}"))
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        let (security, patience) = (self.security(Role::Monitor)?, Duration::from_secs(60));
+        operator::ask(&[self.master_address()], &ToMaster::AskStatus, &security, patience)
+            .map_err(|error| anyhow!("the master does not answer: {error:?}"))
     }
 
     pub fn master_address(&self) -> String {

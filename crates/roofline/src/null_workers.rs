@@ -41,6 +41,8 @@ pub type Listener<'a> = &'a (dyn Fn(&FromRelay) -> Vec<RepairRequest> + Sync);
 pub struct NullWorkers {
     /// Otherwise they want nothing of the first epoch, which then passes at once.
     pub want_first_epoch: bool,
+    /// They dial no relay, so the stream is coded for them and never copied to them.
+    pub are_deaf: bool,
     /// Ends [`Self::run`].
     pub stop: AtomicBool,
     pub releases: AtomicU64,
@@ -137,12 +139,12 @@ impl NullWorker {
         }
     }
 
-    fn obey(&mut self, order: Order, wants_first_epoch: bool, out: &mut Outbox) -> Result<()> {
+    fn obey(&mut self, order: Order, all: &NullWorkers, out: &mut Outbox) -> Result<()> {
         match order {
             Order::Welcome { spec, link, .. } => {
                 self.job = Some((spec.id(), if link.uses_relays() { Role::Relay } else { Role::Sender }));
             }
-            Order::Relays(relays) => {
+            Order::Relays(relays) if !all.are_deaf => {
                 let (job, role) = self.job.context("no welcome came")?;
                 for address in relays.into_iter().map(|relay| relay.address) {
                     if self.upstreams.values().all(|it| it.address != address) {
@@ -156,7 +158,7 @@ impl NullWorker {
                 let vote = self.vote(ballot).context("a ballot cannot be accepted")?;
                 self.tell(ToMaster::Vote(vote), out);
             }
-            Order::Direct(directive) => self.follow(&directive, wants_first_epoch, out)?,
+            Order::Direct(directive) => self.follow(&directive, all.want_first_epoch, out)?,
             Order::StreamOver { goal } => {
                 self.stream_is_over |= self.report.progress.is_some_and(|it| it.goal == goal);
                 self.report_if_ready(out);
@@ -244,7 +246,7 @@ impl Machine for Crowd<'_> {
         let worker = &mut self.workers[at];
         let outcome = if worker.master == Some(link) {
             let order = message::decode::<FromMaster>(&body).map_err(|error| anyhow!(error));
-            let outcome = order.and_then(|it| worker.obey(it.order, self.shared.want_first_epoch, out));
+            let outcome = order.and_then(|it| worker.obey(it.order, self.shared, out));
             self.links.extend(worker.upstreams.keys().map(|&link| (link, at)));
             self.shared.releases.fetch_max(worker.report.release_serial, Ordering::Relaxed);
             outcome

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_client::{ClientError, Progress, Worker};
+use reshuffle_client::{ClientError, Progress, Slice, Worker};
 
 use crate::corpus::CorpusReader;
 
@@ -17,22 +17,31 @@ pub fn train(worker_dir: &Path, corpus: &CorpusReader, stop: &AtomicBool) -> Res
     let wait =
         &mut |_: &Progress| if is_stopped() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
     let (worker, mut checked) = (Worker::at(worker_dir.join("worker.sock")), 0);
-    let (mut read, mut expected) = (Vec::new(), Vec::new());
-    let outcome = (0u64..).take_while(|_| !is_stopped()).try_for_each(|epoch| {
+    let outcome: Result<()> = (0u64..).take_while(|_| !is_stopped()).try_for_each(|epoch| {
         let slice = worker.epoch(epoch, None, None, wait)?;
-        for position in 0..slice.len() {
-            let bytes = slice.size(position, wait)?;
-            read.resize(bytes, 0);
-            expected.resize(bytes, 0);
-            slice.read_into(position, &mut read, wait)?;
-            corpus.read(slice.key(position, wait)?, bytes as u64, 0, &mut expected)?;
-            ensure!(read == expected, "epoch {epoch}: the sample at position {position} is not the corpus's");
-            checked += 1;
-        }
+        check(&slice, corpus, wait)?;
+        checked += slice.len() as u64;
         Ok(())
     });
     match outcome {
         Err(error) if !(is_stopped() && error.is::<ClientError>()) => Err(error),
         _ => Ok(checked),
     }
+}
+
+pub fn check(
+    slice: &Slice,
+    corpus: &CorpusReader,
+    wait: &mut impl FnMut(&Progress) -> ControlFlow<()>,
+) -> Result<()> {
+    let (mut read, mut expected, epoch) = (Vec::new(), Vec::new(), slice.epoch());
+    for position in 0..slice.len() {
+        let bytes = slice.size(position, wait)?;
+        read.resize(bytes, 0);
+        expected.resize(bytes, 0);
+        slice.read_into(position, &mut read, wait)?;
+        corpus.read(slice.key(position, wait)?, bytes as u64, 0, &mut expected)?;
+        ensure!(read == expected, "epoch {epoch}: the sample at position {position} is not the corpus's");
+    }
+    Ok(())
 }

@@ -8,14 +8,11 @@ use std::{
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use anyhow::{Result, anyhow};
-use reshuffle_shell::operator;
+use anyhow::Result;
 use reshuffle_wire::{
-    access::Role,
-    control::ToMaster,
     frame::{BlockId, Incarnation},
     multicast::Announcement,
     relay::FromRelay,
@@ -137,9 +134,7 @@ fn time_epochs(bench: &Bench, nulls: &NullWorkers, auditor: &Auditor, nodes: &mu
 }
 
 fn repair_share(bench: &Bench) -> Result<f64> {
-    let (security, patience) = (bench.security(Role::Monitor)?, Duration::from_secs(60));
-    let status = operator::ask(&[bench.master_address()], &ToMaster::AskStatus, &security, patience)
-        .map_err(|error| anyhow!("the master does not answer: {error:?}"))?;
+    let status = bench.status()?;
     let timed = status.epochs.iter().skip(2);
     let repair: u64 = timed.clone().map(|it| it.repair_bytes + it.fetch_bytes).sum();
     Ok(repair as f64 / timed.map(|it| it.link_bytes).sum::<u64>().max(1) as f64)
