@@ -11,14 +11,26 @@ use bytes::Bytes;
 /// Shorter buffers are not pooled, since the allocator does as well with them.
 const MIN_POOLED_BYTES: usize = 16 << 10;
 const DEFAULT_IDLE_BYTES: usize = 24 << 20;
-const MAX_IDLE_BUFFERS: usize = 64;
+const MAX_IDLE_BUFFERS: usize = 512;
 
 /// Clones share their buffers, across threads too.
 #[derive(Clone)]
 pub struct Pool {
-    /// The most recently used is last.
-    idle: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    idle: Arc<Mutex<Idle>>,
     max_idle_bytes: usize,
+}
+
+#[derive(Default)]
+struct Idle {
+    /// The most recently used is last.
+    buffers: VecDeque<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Idle {
+    fn remove(&mut self, at: usize) -> Option<Vec<u8>> {
+        self.buffers.remove(at).inspect(|buffer| self.bytes -= buffer.capacity())
+    }
 }
 
 impl Default for Pool {
@@ -39,11 +51,12 @@ impl Pool {
             return vec![0; bytes];
         }
         let mut idle = self.idle();
-        let fitting = idle.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
+        let fitting = idle.buffers.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
+        let found = fitting.and_then(|at| idle.remove(at));
+        drop(idle);
         // Rounded up, so that it also suits messages that are a little longer.
         let fresh = || vec![0; bytes.next_multiple_of(bytes.next_power_of_two() / 16)];
-        let mut buffer = fitting.and_then(|at| idle.remove(at)).unwrap_or_else(fresh);
-        drop(idle);
+        let mut buffer = found.unwrap_or_else(fresh);
         buffer.resize(bytes, 0);
         buffer
     }
@@ -56,7 +69,7 @@ impl Pool {
         Bytes::from_owner(PooledBuffer { buffer, pool: self.clone() })
     }
 
-    fn idle(&self) -> MutexGuard<'_, VecDeque<Vec<u8>>> {
+    fn idle(&self) -> MutexGuard<'_, Idle> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -75,11 +88,10 @@ impl AsRef<[u8]> for PooledBuffer {
 impl Drop for PooledBuffer {
     fn drop(&mut self) {
         let mut idle = self.pool.idle();
-        idle.push_back(std::mem::take(&mut self.buffer));
-        while idle.len() > MAX_IDLE_BUFFERS
-            || idle.iter().map(Vec::capacity).sum::<usize>() > self.pool.max_idle_bytes
-        {
-            idle.pop_front();
+        idle.bytes += self.buffer.capacity();
+        idle.buffers.push_back(std::mem::take(&mut self.buffer));
+        while idle.buffers.len() > MAX_IDLE_BUFFERS || idle.bytes > self.pool.max_idle_bytes {
+            idle.remove(0);
         }
     }
 }
@@ -103,10 +115,10 @@ mod tests {
     fn idle_memory_is_bounded() {
         let pool = Pool::default();
         for bytes in [MIN_POOLED_BYTES, 1 << 20] {
-            drop(Vec::from_iter((0..100).map(|_| pool.share(pool.take(bytes)))));
+            drop(Vec::from_iter((0..600).map(|_| pool.share(pool.take(bytes)))));
             let idle = pool.idle();
-            assert!(idle.len() <= MAX_IDLE_BUFFERS);
-            assert!(idle.iter().map(Vec::capacity).sum::<usize>() <= DEFAULT_IDLE_BYTES);
+            assert!(idle.buffers.len() <= MAX_IDLE_BUFFERS);
+            assert!(idle.buffers.iter().map(Vec::capacity).sum::<usize>() <= DEFAULT_IDLE_BYTES);
         }
     }
 }

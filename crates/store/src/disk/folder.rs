@@ -43,6 +43,8 @@ pub struct FolderDisk {
     parents: Parents,
     names_are_durable: AtomicBool,
     bad_sectors: BadSectors,
+    #[cfg(target_os = "linux")]
+    most_writers: usize,
 }
 
 #[derive(Debug)]
@@ -97,6 +99,8 @@ impl FolderDisk {
         let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
         let (replacing_header, names_are_durable, bad_sectors) = Default::default();
         Ok(Self {
+            #[cfg(target_os = "linux")]
+            most_writers: super::tmpfs::most_writers(&files[File::Data as usize].handle),
             dir,
             files,
             direct_data,
@@ -156,6 +160,14 @@ impl Disk for FolderDisk {
 
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_pieces(&self, pieces: &[(u64, &[u8])]) -> io::Result<()> {
+        self.files[File::Data as usize].change(|handle| {
+            let write = |offset, bytes: &[u8]| self.bad_sectors.write(handle, offset, bytes);
+            super::tmpfs::write_pieces(handle, self.most_writers, pieces, write)
+        })
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {

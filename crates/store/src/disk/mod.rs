@@ -5,6 +5,8 @@ mod folder;
 mod hints;
 mod interface;
 mod memory;
+#[cfg(target_os = "linux")]
+mod tmpfs;
 
 pub use folder::FolderDisk;
 pub use hints::free_bytes;

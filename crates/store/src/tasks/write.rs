@@ -14,6 +14,10 @@ use crate::{
     space::Extents,
 };
 
+const SHORT_PIECE_BYTES: usize = 32 << 10;
+/// Joined pieces should still be in the core's cache when they are written.
+const JOINED_BYTES: usize = 256 << 10;
+
 /// Writes a batch of samples and their records.
 #[derive(Debug, Default)]
 pub struct WriteTask {
@@ -32,6 +36,12 @@ pub(crate) struct Chunk {
     pub bytes: Bytes,
     /// The stretches of the data file that are worth writing out once this is in the page cache.
     pub writeback: Vec<Range<u64>>,
+}
+
+impl Chunk {
+    fn pieces(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        data::pieces(&self.extents, self.offset, self.bytes.len()).map(|(at, range)| (at, &self.bytes[range]))
+    }
 }
 
 #[derive(Debug)]
@@ -54,12 +64,37 @@ impl WriteTask {
         Written { outcome, to_erase: self.to_erase, index_bytes }
     }
 
-    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        for Chunk { extents, offset, bytes, writeback } in &self.chunks {
-            data::write(disk, extents, *offset, bytes)?;
-            for stretch in writeback {
-                disk.start_writeback(File::Data, stretch.clone());
+    /// Short pieces that lie end to end are joined, since a copy costs less than a system call.
+    fn write_data(&self, disk: &dyn Disk) -> io::Result<()> {
+        let as_placed = || self.chunks.iter().flat_map(Chunk::pieces);
+        let end_of = |&(offset, bytes): &(u64, &[u8])| offset + bytes.len() as u64;
+        let mut pieces = Vec::from_iter(as_placed());
+        pieces.sort_by_key(|&(offset, _)| offset);
+        if pieces.windows(2).any(|pair| end_of(&pair[0]) > pair[1].0) {
+            return as_placed().try_for_each(|(offset, bytes)| disk.write_at(File::Data, offset, bytes));
+        }
+        let runs = pieces.chunk_by(|a, b| end_of(a) == b.0 && a.1.len().max(b.1.len()) < SHORT_PIECE_BYTES);
+        let (mut single, mut joined) = (Vec::new(), Vec::new());
+        for run in runs {
+            if let [piece] = run {
+                single.push(*piece);
+                continue;
             }
+            for (number, piece) in run.iter().enumerate() {
+                joined.extend_from_slice(piece.1);
+                if joined.len() >= JOINED_BYTES || number + 1 == run.len() {
+                    disk.write_at(File::Data, end_of(piece) - joined.len() as u64, &joined)?;
+                    joined.clear();
+                }
+            }
+        }
+        disk.write_pieces(&single)
+    }
+
+    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        self.write_data(disk)?;
+        for stretch in self.chunks.iter().flat_map(|chunk| &chunk.writeback) {
+            disk.start_writeback(File::Data, stretch.clone());
         }
         if let Some(bytes) = self.extend_index_to {
             // If the records themselves do not fit, their write says so.

@@ -19,7 +19,7 @@ const BATCH_BYTES: u64 = 2 << 20;
 /// A batch costs four thread switches, so tiny blocks wait this long for others, unless so many bytes have come.
 const GATHER_FOR: Duration = ms(4);
 const GATHER_BYTES: u64 = 128 << 10;
-const IDLE_BUFFER_BYTES: usize = 16 << 20;
+const IDLE_BUFFER_BYTES: usize = 48 << 20;
 
 pub struct Backlog {
     waiting: VecDeque<ArrivedBlock>,

@@ -6,7 +6,7 @@ use super::{COMPLAIN_FOR, Mode, SampleCache, reservation::is_out_of_room};
 use crate::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
 
 /// The most that one write takes out of the backlog.
-const WRITE_BYTES: u64 = 8 << 20;
+const WRITE_BYTES: u64 = 16 << 20;
 
 impl SampleCache {
     /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
