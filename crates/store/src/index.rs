@@ -75,7 +75,7 @@ impl Index {
 
     pub fn free_all(&mut self, slots: &[Slot]) {
         self.to_erase.extend(slots);
-        self.space.free_all(&slots.iter().map(|slot| (slot.offset(), slot.len())).collect::<Vec<_>>());
+        self.space.free_each(slots.iter().map(|slot| (slot.offset(), slot.len())).collect());
     }
 
     /// Makes holes of the room that is set aside.

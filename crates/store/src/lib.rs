@@ -23,6 +23,7 @@
 //! unsynced writes a crash keeps, it can only add or lose unsynced samples.
 
 mod blocking;
+mod claims;
 mod data;
 mod disk;
 mod draft;

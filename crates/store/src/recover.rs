@@ -7,6 +7,7 @@ use reshuffle_plan::JobId;
 use rustc_hash::FxHashMap;
 
 use crate::{
+    claims::Claims,
     disk::{Disk, File},
     error::OpenError,
     header::Header,
@@ -14,8 +15,7 @@ use crate::{
     index::Index,
     index_file::{self, Reader},
     read_back::DeviceReader,
-    record::{self, Slot, job_tag},
-    space::Space,
+    record::Slot,
     store::{Origin, Recovery, Store},
 };
 
@@ -52,8 +52,9 @@ impl Store {
         disk.sync_all()?;
         let (data_bytes, index_bytes) = (disk.len(File::Data)?, disk.len(File::Index)?);
         disk.drop_cached(File::Index);
-        let index = Index::new(index_bytes);
-        let (claims, damaged) = read_claims(disk, index.space.end(), job, read_errors)?;
+        let mut index = Index::new(index_bytes);
+        let claims = Claims::read(disk, index.space.end(), data_bytes, job, read_errors)?;
+        index.space.claim_each(claims.undisputed.iter().map(|held| (held.slot.offset(), held.slot.len())));
 
         let origin = match &found {
             Some(header) if header.worker == worker => Origin::Own,
@@ -71,22 +72,23 @@ impl Store {
         // All recovered samples count as copy 0.
         let mut store = Self {
             header,
-            recovery: Recovery { origin, kept: 0, dropped: damaged },
+            recovery: Recovery { origin, kept: claims.undisputed.len(), dropped: claims.damaged },
             index,
-            space: Space::new(data_bytes),
+            space: claims.data_space,
             runs: Default::default(),
             writeback: Default::default(),
-            held: Default::default(),
+            held: claims.undisputed,
+            expected_samples: 0,
             drafts: Default::default(),
             batch: Default::default(),
             next_copy: 1,
             written_before: 1,
             durable_before: 1,
-            first_sequence: claims.last().map_or(0, |(sequence, _)| *sequence),
+            first_sequence: claims.last_sequence,
             is_writing: false,
             is_syncing: false,
         };
-        let torn = store.adopt(disk, claims);
+        let torn = store.adopt(disk, claims.disputed);
         store.write_repairs(disk, &torn)?;
         Ok(store)
     }
@@ -138,38 +140,6 @@ impl Store {
     }
 }
 
-/// What each intact record claims, with its sequence number, oldest first; and how many are damaged.
-fn read_claims(
-    disk: &dyn Disk,
-    end: u64,
-    job: JobId,
-    read_errors: ReadErrors,
-) -> Result<(Vec<(u64, Held)>, usize), OpenError> {
-    let (mut claims, mut is_of_other_job) = (Vec::new(), false);
-    let mut index = Reader::new(disk);
-    let scanned = index.scan(end, |slot: Slot, record| {
-        is_of_other_job |= record.job != job_tag(job);
-        let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
-        claims.push((
-            record.sequence,
-            Held { sample, copy: 0, slot, extents, key_bytes, is_recovered: true, verified_in: None },
-        ));
-    });
-    let damaged = scanned.map_err(|version| OpenError::UnknownVersion {
-        what: "index",
-        found: version.into(),
-        known: record::VERSION.into(),
-    })?;
-    if let (Some(error), ReadErrors::Fail) = (index.error, read_errors) {
-        return Err(error.into());
-    }
-    if is_of_other_job {
-        return Err(OpenError::OtherJob);
-    }
-    claims.sort_unstable_by_key(|(sequence, held)| (*sequence, held.slot));
-    Ok((claims, damaged))
-}
-
 fn is_intact(disk: &dyn Disk, held: &Held) -> bool {
     let Ok(Some(record)) = Reader::new(disk).record_of(held) else { return false };
     let mut device = DeviceReader::expecting(disk, held.extents.clone());
@@ -183,7 +153,7 @@ mod tests {
     use super::*;
     use crate::{
         disk::{MemoryDisk, Snapshot},
-        record::{IndexRecord, seal},
+        record::{self, IndexRecord, job_tag, seal},
     };
 
     const JOB: JobId = JobId([0; 16]);

@@ -135,7 +135,8 @@ impl Store {
     fn index_limit(&self) -> Option<u64> {
         let records_bytes = self.index.space.used();
         let limit = records_bytes + records_bytes / INDEX_SLACK_DIVISOR;
-        let tolerated = limit.max(self.held.len() as u64 * INDEX_BYTES_A_SAMPLE) + INDEX_SLACK_BYTES;
+        let samples = self.held.len().max(self.expected_samples) as u64;
+        let tolerated = limit.max(samples * INDEX_BYTES_A_SAMPLE) + INDEX_SLACK_BYTES;
         (self.index.space.end() > tolerated).then_some(limit)
     }
 

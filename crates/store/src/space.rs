@@ -151,6 +151,17 @@ impl Space {
         claimed == extents.len()
     }
 
+    /// Takes extents that are all free. It is quickest if they are in order.
+    pub fn claim_each(&mut self, extents: impl IntoIterator<Item = (u64, u64)>) {
+        let mut extents = extents.into_iter().peekable();
+        while let Some((offset, mut len)) = extents.next() {
+            while let Some((_, more)) = extents.next_if(|&(next, _)| next == offset + len) {
+                len += more;
+            }
+            assert!(self.claim(offset, len), "bytes were claimed twice");
+        }
+    }
+
     /// Takes every free byte from `start` on, so that nothing is placed there until they are freed.
     pub fn claim_from(&mut self, start: u64) -> Extents {
         let beyond = self.holes().filter(|&(offset, len)| offset + len > start);
@@ -179,7 +190,10 @@ impl Space {
     }
 
     pub fn free_all(&mut self, extents: &[(u64, u64)]) {
-        let mut extents = Extents::from(extents);
+        self.free_each(extents.to_vec());
+    }
+
+    pub fn free_each(&mut self, mut extents: Vec<(u64, u64)>) {
         extents.sort_unstable_by_key(|&(offset, _)| offset);
         for touching in extents.chunk_by(|&(offset, len), &(next, _)| offset + len == next) {
             self.free(touching[0].0, total_len(touching));

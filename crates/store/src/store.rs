@@ -37,6 +37,8 @@ pub struct Store {
     pub(crate) runs: Runs,
     pub(crate) writeback: Writeback,
     pub(crate) held: Holdings,
+    /// How many will be held, as of the last [`Self::expect`].
+    pub(crate) expected_samples: usize,
     pub(crate) drafts: BTreeMap<RecordId, Draft>,
     /// What has been placed since the last write was handed out.
     pub(crate) batch: WriteTask,
@@ -177,6 +179,12 @@ impl Store {
         self.is_syncing
     }
 
+    /// So many more samples will come. Memory is made ready for them, and the index keeps the holes that they will fill.
+    pub fn expect(&mut self, more_samples: usize) {
+        self.held.expect(more_samples);
+        self.expected_samples = self.held.len() + more_samples;
+    }
+
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
@@ -232,8 +240,8 @@ impl Store {
                 freed.extend(draft.extents);
             }
         }
+        self.space.free_each(freed);
         self.index.free_all(&slots);
-        self.space.free_all(&freed);
     }
 
     /// Absent if nothing has been placed since the last write.
@@ -358,7 +366,9 @@ impl Store {
 
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
-        self.remove_all(&[label.record]);
+        if self.held.peek(label.record).is_some() || self.drafts.contains_key(&label.record) {
+            self.remove_all(&[label.record]);
+        }
         if label.size > self.capacity_bytes() - self.used_bytes() {
             return Err(Rejected::NoRoom);
         }

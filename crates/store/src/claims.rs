@@ -1,0 +1,114 @@
+//! What the intact records of an index claim. Nearly all are undisputed, and are held as they are read. Only those
+//! that share a sample or a byte with another, or reach beyond the data file, are left for recovery to judge.
+
+use reshuffle_plan::{JobId, RecordId};
+
+use crate::{
+    disk::Disk,
+    error::OpenError,
+    holdings::{Held, Holdings},
+    index_file::Reader,
+    record::{self, job_tag},
+    recover::ReadErrors,
+    space::Space,
+};
+
+/// About what a record with a short key takes.
+const RECORD_BYTES: u64 = 80;
+/// A damaged file may claim any length.
+const MOST_EXPECTED_RECORDS: u64 = 16 << 20;
+
+pub(crate) struct Claims {
+    pub undisputed: Holdings,
+    /// The data file, of which those have taken their bytes.
+    pub data_space: Space,
+    /// Each with its sequence number, oldest first.
+    pub disputed: Vec<(u64, Held)>,
+    pub last_sequence: u64,
+    /// How many stretches of the index are.
+    pub damaged: usize,
+}
+
+impl Claims {
+    pub fn read(
+        disk: &dyn Disk,
+        index_bytes: u64,
+        data_bytes: u64,
+        job: JobId,
+        read_errors: ReadErrors,
+    ) -> Result<Self, OpenError> {
+        let (mut undisputed, mut sequences, mut disputed) = (Holdings::default(), Vec::new(), Vec::new());
+        undisputed.expect((index_bytes / RECORD_BYTES).min(MOST_EXPECTED_RECORDS) as usize);
+        let (mut index, mut is_of_other_job, mut last_sequence) = (Reader::new(disk), false, 0);
+        let scanned = index.scan(index_bytes, |slot, record| {
+            is_of_other_job |= record.job != job_tag(job);
+            last_sequence = record.sequence.max(last_sequence);
+            let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
+            let is_within = extents.iter().all(|&(offset, len)| offset.saturating_add(len) <= data_bytes);
+            let held =
+                Held { sample, copy: 0, slot, extents, key_bytes, is_recovered: true, verified_in: None };
+            if is_within && undisputed.peek(sample).is_none() {
+                undisputed.insert(held);
+                sequences.push(record.sequence);
+            } else {
+                disputed.push((record.sequence, held));
+            }
+        });
+        let damaged = scanned.map_err(|version| OpenError::UnknownVersion {
+            what: "index",
+            found: version.into(),
+            known: record::VERSION.into(),
+        })?;
+        if let (Some(error), ReadErrors::Fail) = (index.error, read_errors) {
+            return Err(error.into());
+        }
+        if is_of_other_job {
+            return Err(OpenError::OtherJob);
+        }
+        let mut claims =
+            Self { undisputed, data_space: Space::new(data_bytes), disputed, last_sequence, damaged };
+        claims.settle(sequences);
+        Ok(claims)
+    }
+
+    /// Finds the rest of the disputed ones. `sequences` are those of the others, in the order of their insertion.
+    fn settle(&mut self, sequences: Vec<u64>) {
+        let mut extents = self.undisputed_extents();
+        let shared = shared_bytes(&extents);
+        let mut samples: Vec<RecordId> = self.disputed.iter().map(|(_, held)| held.sample).collect();
+        samples.sort_unstable();
+        if !samples.is_empty() || !shared.is_empty() {
+            let is_shared = |&(offset, len): &(u64, u64)| {
+                shared
+                    .get(shared.partition_point(|&byte| byte < offset))
+                    .is_some_and(|&byte| byte < offset + len)
+            };
+            let is_disputed = |(_, held): &(u64, Held)| {
+                samples.binary_search(&held.sample).is_ok() || held.extents.iter().any(is_shared)
+            };
+            self.disputed.extend(sequences.into_iter().zip(self.undisputed.iter()).filter(is_disputed));
+            self.disputed.iter().for_each(|(_, held)| _ = self.undisputed.remove(held.sample));
+            self.disputed.sort_unstable_by_key(|(sequence, held)| (*sequence, held.slot));
+            extents = self.undisputed_extents();
+        }
+        self.data_space.claim_each(extents);
+    }
+
+    /// In order.
+    fn undisputed_extents(&self) -> Vec<(u64, u64)> {
+        let mut extents = Vec::with_capacity(self.undisputed.len());
+        self.undisputed.iter().for_each(|held| extents.extend_from_slice(&held.extents));
+        extents.sort_unstable_by_key(|&(offset, _)| offset);
+        extents
+    }
+}
+
+/// In order: at least one byte of each of the sorted extents that overlaps another, and none of any other.
+fn shared_bytes(extents: &[(u64, u64)]) -> Vec<u64> {
+    let (mut shared, mut end) = (Vec::new(), 0);
+    for &(offset, len) in extents {
+        shared.extend((offset < end).then_some(offset));
+        end = end.max(offset + len);
+    }
+    shared
+}
