@@ -2,6 +2,7 @@
 //! gives all parts their turn, and has [`report`] tell the master how things stand.
 
 mod report;
+mod turning;
 
 use std::{mem, time::Duration};
 
@@ -20,6 +21,7 @@ use reshuffle_wire::{
     relay::ToRelay,
 };
 
+use self::turning::{Event, PutOff};
 use super::{
     cache::SampleCache,
     config::WorkerConfig,
@@ -29,7 +31,7 @@ use super::{
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, ExchangePlan, Split, Task, Watchdog},
+    tasks::{DiskPool, Done, ExchangePlan, OpenTask, Split, Task, Watchdog},
     trainers::{TrainerSessions, ValidationSessions},
 };
 
@@ -53,6 +55,8 @@ pub struct Worker {
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
     storage: Storage,
+    /// Present while a task has the cache and `state`.
+    turning: Option<PutOff>,
     /// See [`WAIT_TO_SHRINK`].
     stops_waiting_at: Option<Time>,
     record: RecordKeeper,
@@ -107,6 +111,7 @@ impl Worker {
             spec: state.as_ref().map(|state| state.spec.clone()),
             state,
             storage: Storage::UNTRIED,
+            turning: None,
             stops_waiting_at: None,
             record: RecordKeeper::new(holder),
             course,
@@ -279,8 +284,7 @@ impl Worker {
         const BEGUN: &str = "a task is begun only once all that it is for exists";
         match done {
             Done::Open(outcome) => {
-                let spec = self.spec.as_ref().expect(BEGUN);
-                match self.storage.finish_opening(now, *outcome, spec, self.memory, self.trust_hashes_for) {
+                match self.storage.finish_opening(now, *outcome) {
                     Ok(()) => {}
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
                     Err(error @ OpenError::OtherJob) => {
@@ -291,6 +295,7 @@ impl Worker {
                     Err(error) => out.fail(error),
                 }
             }
+            Done::Turn(_) => unreachable!("the loop takes its cache back before all else"),
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(Split::Training, listed) => {
@@ -311,7 +316,16 @@ impl Worker {
         let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
         self.storage.open_if_due(
             now,
-            |read_errors| Task::Open { job: spec.id(), worker: worker.clone(), fresh_identity, read_errors },
+            |read_errors| {
+                Task::Open(Box::new(OpenTask {
+                    spec: spec.clone(),
+                    worker: worker.clone(),
+                    fresh_identity,
+                    read_errors,
+                    memory: self.memory,
+                    trust_hashes_for: self.trust_hashes_for,
+                }))
+            },
             pool,
         );
 
@@ -351,7 +365,9 @@ impl Worker {
         }
 
         state.plan_if_due(pool);
-        state.apply_plan(now, cache);
+        if !state.awaits_drain() {
+            state.apply_plan(now, cache);
+        }
         cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {worker} {line}"));
@@ -423,7 +439,10 @@ fn summary(state: &EpochState) -> JobSummary {
 
 impl Machine for Worker {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        if self.master.is(link) {
+        if let Some(put_off) = &mut self.turning {
+            self.master.receive_part(now, link);
+            put_off.push(Event::Message(link, body));
+        } else if self.master.is(link) {
             let term = self.master.term();
             if let Some(order) = self.master.receive(now, link, &body, out) {
                 self.obey(now, order, out);
@@ -449,6 +468,9 @@ impl Machine for Worker {
     }
 
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        if let Some(put_off) = &mut self.turning {
+            return put_off.push(Event::PeerMessage(link, body));
+        }
         self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
     }
 
@@ -458,7 +480,9 @@ impl Machine for Worker {
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
-        if self.master.is(link) {
+        if let Some(put_off) = &mut self.turning {
+            put_off.push(Event::Closed(link));
+        } else if self.master.is(link) {
             self.master.closed(now, link);
         } else if self.receiver.transport.has(link) {
             self.receiver.transport.closed(now, link);
@@ -472,11 +496,18 @@ impl Machine for Worker {
 
     /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
+        if let Some(put_off) = &self.turning {
+            return put_off.has_room() && self.master.is(link);
+        }
         !(self.storage.cache().is_some_and(SampleCache::backlog_is_full)
             && (self.receiver.transport.has(link) || self.receiver.peers.has(link)))
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        self.pool.set_time(now);
+        if !self.finish_turning(now, out) {
+            return now + TICK;
+        }
         let role = || {
             RoleInfo::Worker(WorkerInfo {
                 disk: self.disk,
@@ -489,7 +520,6 @@ impl Machine for Worker {
             })
         };
         let master_due = self.master.poll(now, out, role);
-        self.pool.set_time(now);
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);
         }
@@ -499,6 +529,7 @@ impl Machine for Worker {
         }
         self.report(now, out);
         self.reassure_trainers(now, out);
+        self.begin_turning_if_due(now);
         master_due.min(parts_due.unwrap_or(Time::MAX)).min(now + TICK)
     }
 

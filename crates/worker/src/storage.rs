@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
-use reshuffle_node::{Memory, Time, machine::ms};
-use reshuffle_plan::JobSpec;
-use reshuffle_store::{OpenError, READ_ERRORS_MAY_LAST, ReadErrors, Store};
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_store::{OpenError, READ_ERRORS_MAY_LAST, ReadErrors};
 
 use super::{
     cache::SampleCache,
@@ -24,6 +23,8 @@ pub enum Storage {
         failure: Option<Failure>,
     },
     Open(Box<SampleCache>),
+    /// A task has the cache.
+    Lent,
 }
 
 /// Why the last try failed, and when the first did.
@@ -43,6 +44,11 @@ impl Storage {
         if let Self::Open(cache) = self { Some(cache) } else { None }
     }
 
+    pub fn lend(&mut self) -> Box<SampleCache> {
+        let Self::Open(cache) = std::mem::replace(self, Self::Lent) else { unreachable!("no cache is open") };
+        cache
+    }
+
     pub fn has_failed_to_open(&self) -> bool {
         matches!(self, Self::Closed { failure: Some(_), .. } | Self::Opening { failure: Some(_) })
     }
@@ -52,6 +58,7 @@ impl Storage {
         match self {
             Self::Closed { failure, .. } | Self::Opening { failure } => Some(failure.as_ref()?.line.clone()),
             Self::Open(cache) => cache.problem(now),
+            Self::Lent => None,
         }
     }
 
@@ -69,22 +76,14 @@ impl Storage {
     pub fn finish_opening(
         &mut self,
         now: Time,
-        outcome: Result<Store, OpenError>,
-        spec: &JobSpec,
-        memory: Memory,
-        trust_hashes_for: Duration,
+        outcome: Result<SampleCache, OpenError>,
     ) -> Result<(), OpenError> {
         let Self::Opening { failure } = self else { unreachable!("nobody began to open the store") };
         let failing_since = failure.as_ref().map(|failure| failure.since);
         match outcome {
-            Ok(store) => {
-                tracing::info!(recovery = ?store.recovery(), "opened the store");
-                *self = Self::Open(Box::new(SampleCache::new(
-                    store,
-                    spec.sizes.clone(),
-                    memory,
-                    trust_hashes_for,
-                )));
+            Ok(cache) => {
+                tracing::info!(recovery = ?cache.store().recovery(), "opened the store");
+                *self = Self::Open(Box::new(cache));
             }
             Err(error @ OpenError::Io(_)) => {
                 if failing_since.is_none() {

@@ -1,6 +1,6 @@
 //! What a disk plan knows of each sample, and the totals that it keeps in step with that.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use super::{
     budget::Budget,
@@ -8,7 +8,7 @@ use super::{
     entry::{Entry, Place, ValidationTotals},
     record_map::RecordMap,
     share::Share,
-    victim::{Claim, Victim},
+    victim::{Claim, Class, Victims},
 };
 use crate::{Arrival, Holding, RecordId, SampleId, SizeProfile, Stream};
 
@@ -51,7 +51,7 @@ pub struct DiskPlan {
     pub(super) validation: ValidationTotals,
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
-    pub(super) victims: [Option<BinaryHeap<Victim>>; 2],
+    pub(super) victims: [Option<Victims>; 2],
     /// How many samples that this stream had brought have made way for trainers.
     pub(super) pushed_out: u32,
     /// Copies that were dropped or turned away for want of room.
@@ -272,6 +272,13 @@ impl DiskPlan {
         self.slice_missing == 0 && self.validation.missing_samples == 0 && self.awaited == 0
     }
 
+    /// About how many more samples the disk will hold than it does.
+    pub fn expected_growth(&self) -> usize {
+        let missing = self.awaited.max(self.slice_missing) + self.validation.missing_samples;
+        let mean_bytes = self.sizes.bytes().div_ceil(self.sizes.samples().max(1)).max(1);
+        (self.limit().saturating_sub(self.used_bytes) / mean_bytes).min(missing.into()) as usize
+    }
+
     /// More than a twentieth of a slice is still expected from the stream.
     pub fn awaits_much(&self) -> bool {
         self.awaited > self.slice_samples / 20
@@ -328,7 +335,7 @@ impl DiskPlan {
             }
             for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
                 if let Some(victims) = victims {
-                    victims.push(Victim::new(record, &after, claim));
+                    victims.push(Class::of(&after, claim), record);
                 }
             }
         }

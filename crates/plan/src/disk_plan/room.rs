@@ -1,12 +1,10 @@
 //! Keeping to the budget. When room is short, what is due latest goes first: each lost copy costs one
 //! plain send whenever it is due, so the one that would take up room the longest is the worst bargain.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
-
 use super::{
     accounts::DiskPlan,
     entry::{Entry, Place},
-    victim::{Claim, Victim},
+    victim::{Claim, Class, Victims},
 };
 use crate::RecordId;
 
@@ -123,28 +121,31 @@ impl DiskPlan {
             return Some(Vec::new());
         }
         let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
-            let held = self.entries.iter().filter(|(_, entry)| entry.held);
-            held.map(|(record, entry)| Victim::new(record, entry, claim)).collect::<BinaryHeap<_>>()
+            let mut victims = Victims::default();
+            for (record, entry) in self.entries.iter().filter(|(_, entry)| entry.held) {
+                victims.push(Class::of(entry, claim), record);
+            }
+            victims
         });
         let (mut chosen, mut taken) = (Vec::new(), 0);
         while taken < bytes {
-            let Some(victim @ Victim { record: Reverse(record), .. }) = victims.pop() else { break };
+            let Some(victim @ (class, record)) = victims.pop() else { break };
             let entry = &self.entries[record];
-            if !entry.held || Victim::new(record, entry, claim) != victim || chosen.last() == Some(&victim) {
+            if !entry.held || Class::of(entry, claim) != class || chosen.last() == Some(&victim) {
                 continue;
             }
             if !may_take(entry, taken) {
-                victims.push(victim);
+                victims.push(class, record);
                 break;
             }
             taken += entry.size;
             chosen.push(victim);
         }
         if taken < bytes {
-            victims.extend(chosen.drain(..));
+            chosen.drain(..).for_each(|(class, record)| victims.push(class, record));
         }
         self.victims[claim as usize] = Some(victims);
-        let chosen: Vec<_> = chosen.into_iter().map(|victim| victim.record.0).collect();
+        let chosen: Vec<_> = chosen.into_iter().map(|(_, record)| record).collect();
         for &record in &chosen {
             self.removed(record);
         }

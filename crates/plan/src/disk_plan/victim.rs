@@ -1,6 +1,9 @@
 //! The order in which samples are given up when room is short.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 use super::entry::{Entry, Place, Rank};
 use crate::RecordId;
@@ -18,26 +21,38 @@ impl Claim {
     pub(super) const ALL: [Self; 2] = [Self::Layout, Self::Trainer];
 }
 
+/// The held samples, in the order for one claim. A sample is listed again whenever its class changes, so a place in
+/// this order may have gone stale.
+#[derive(Default)]
+pub(super) struct Victims {
+    /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
+    by_class: BTreeMap<Class, BinaryHeap<Reverse<RecordId>>>,
+}
+
+impl Victims {
+    pub fn push(&mut self, class: Class, record: RecordId) {
+        self.by_class.entry(class).or_default().push(Reverse(record));
+    }
+
+    pub fn pop(&mut self) -> Option<(Class, RecordId)> {
+        let mut classes = self.by_class.iter_mut().rev();
+        classes.find_map(|(&class, records)| Some((class, records.pop()?.0)))
+    }
+}
+
 /// The greatest goes first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Victim {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Class {
     is_cheap: bool,
     worth: Place,
     /// So the search for a victim ends at the first that trainers may read, and need not pass over them all.
     rank: Rank,
-    /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
-    pub record: Reverse<RecordId>,
 }
 
-impl Victim {
-    pub(super) fn new(record: RecordId, entry: &Entry, claim: Claim) -> Self {
+impl Class {
+    pub(super) fn of(entry: &Entry, claim: Claim) -> Self {
         let worth = entry.worth();
         let can_come_again = claim == Claim::Trainer && entry.offered && worth > Place::Decoding;
-        Self {
-            is_cheap: worth >= Place::Keepsake || can_come_again,
-            worth,
-            rank: entry.rank(),
-            record: Reverse(record),
-        }
+        Self { is_cheap: worth >= Place::Keepsake || can_come_again, worth, rank: entry.rank() }
     }
 }

@@ -144,11 +144,14 @@ impl SampleCache {
             Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
         let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
+        // The old plan goes first, so that the two never take memory together.
+        contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);
         let to_remove = [contents.plan.take_spent(), contents.plan.shed_excess()].concat();
         contents.store.remove_all(&to_remove);
+        contents.store.expect(contents.plan.expected_growth());
         // What trainers wait for stays pinned even where it is not held.
         for sample in still_pinned {
             contents.plan.pin(sample);

@@ -9,13 +9,14 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | 1 for the slice, and 1 for the validation part |
-//! | sync; plan; save the record; write the lease | 1 of each |
+//! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
 
 mod decode;
 mod plan;
 mod serve;
 mod task;
 mod watchdog;
+mod whole_cache;
 
 pub use self::{
     decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
@@ -25,4 +26,5 @@ pub use self::{
     serve::{ServeTask, Served},
     task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, Priority, Split, Task},
     watchdog::Watchdog,
+    whole_cache::{OpenTask, TurnTask},
 };

@@ -2,9 +2,8 @@
 
 use std::{collections::VecDeque, io};
 
-use reshuffle_plan::JobId;
 use reshuffle_store::{
-    Disk, Header, OpenError, ReadErrors, Store,
+    Disk, Header, OpenError,
     tasks::{
         CheckTask, Checked, GrowTask, Grown, ListTask, Listed, ShrinkTask, Shrunk, SyncTask, Synced,
         WriteTask, Written,
@@ -16,8 +15,9 @@ use super::{
     decode::{DecodeTask, Decoded},
     plan::{PlanOutcome, PlanTask},
     serve::{ServeTask, Served},
+    whole_cache::{OpenTask, TurnTask},
 };
-use crate::config::WriteLease;
+use crate::{cache::SampleCache, config::WriteLease};
 
 /// See [`DiskPool::width`].
 pub const MOST_WIDTH: usize = 8;
@@ -36,7 +36,8 @@ pub trait DiskPool {
 }
 
 pub enum Task {
-    Open { job: JobId, worker: String, fresh_identity: u64, read_errors: ReadErrors },
+    Open(Box<OpenTask>),
+    Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Decode(DecodeTask),
     Write(WriteTask),
@@ -52,7 +53,8 @@ pub enum Task {
 
 /// How a [`Task`] ended.
 pub enum Done {
-    Open(Box<Result<Store, OpenError>>),
+    Open(Box<Result<SampleCache, OpenError>>),
+    Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Cache(CacheDone),
     List(Split, Listed),
@@ -94,9 +96,8 @@ impl Task {
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
         match self {
-            Self::Open { job, worker, fresh_identity, read_errors } => {
-                Done::Open(Box::new(Store::open_with(read_errors, disk, job, &worker, fresh_identity)))
-            }
+            Self::Open(task) => Done::Open(Box::new(task.run(disk))),
+            Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),

@@ -45,11 +45,11 @@ impl Access {
 
     fn of_task(task: &Task) -> Option<Self> {
         match task {
-            Task::Plan(_) => None,
+            Task::Plan(_) | Task::Turn(_) => None,
             Task::Decode(_) => Some(Self::Decode),
             Task::Check(..) => Some(Self::Check),
             Task::List(..) => Some(Self::List),
-            Task::Open { .. } | Task::Write(_) | Task::Grow(_) | Task::Shrink(_) => Some(Self::Write),
+            Task::Open(_) | Task::Write(_) | Task::Grow(_) | Task::Shrink(_) => Some(Self::Write),
             Task::Serve(_) => Some(Self::Serve),
             Task::Sync(_) => Some(Self::Sync),
             Task::SaveRecord(_) => Some(Self::SaveRecord),
@@ -59,7 +59,7 @@ impl Access {
 
     fn of_outcome(done: &Done) -> Option<Self> {
         match done {
-            Done::Plan(_) => None,
+            Done::Plan(_) | Done::Turn(_) => None,
             Done::Cache(CacheDone::Decode(_)) => Some(Self::Decode),
             Done::Cache(CacheDone::Check(..)) => Some(Self::Check),
             Done::List(..) => Some(Self::List),

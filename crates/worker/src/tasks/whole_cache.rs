@@ -1,0 +1,40 @@
+//! The tasks that go over all that the cache holds, and so have it to themselves.
+
+use std::time::Duration;
+
+use reshuffle_node::{Memory, Time};
+use reshuffle_plan::JobSpec;
+use reshuffle_store::{Disk, OpenError, ReadErrors, Store};
+
+use crate::{cache::SampleCache, epoch::EpochState};
+
+pub struct OpenTask {
+    pub(crate) spec: JobSpec,
+    pub(crate) worker: String,
+    pub(crate) fresh_identity: u64,
+    pub(crate) read_errors: ReadErrors,
+    pub(crate) memory: Memory,
+    pub(crate) trust_hashes_for: Duration,
+}
+
+impl OpenTask {
+    pub(crate) fn run(self, disk: &dyn Disk) -> Result<SampleCache, OpenError> {
+        let store =
+            Store::open_with(self.read_errors, disk, self.spec.id(), &self.worker, self.fresh_identity)?;
+        Ok(SampleCache::new(store, self.spec.sizes, self.memory, self.trust_hashes_for))
+    }
+}
+
+/// Turns a cache that has drained to the plan that waits in `state`.
+pub struct TurnTask {
+    pub(crate) now: Time,
+    pub(crate) state: EpochState,
+    pub(crate) cache: Box<SampleCache>,
+}
+
+impl TurnTask {
+    pub(crate) fn run(mut self: Box<Self>) -> Box<Self> {
+        self.state.apply_plan(self.now, &mut self.cache);
+        self
+    }
+}
