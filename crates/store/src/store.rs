@@ -15,6 +15,7 @@ use crate::{
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
+    part_hash::PartHash,
     record::{IndexRecord, Name, job_tag},
     runs::Runs,
     space::{Extents, Space},
@@ -202,8 +203,15 @@ impl Store {
         Ok(())
     }
 
+    /// For the draft of an XOR, before each [`Self::put_part`]. It is held under the hash that these add up to.
+    pub fn add_part_hash(&mut self, record: RecordId, hash: PartHash, round: Round) {
+        if let Some(draft) = self.drafts.get_mut(&record) {
+            draft.add_hash(hash, round);
+        }
+    }
+
     /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last
-    /// the sample is held, but it is unverified until it has been checked.
+    /// the sample is held. Unless their hashes add up to its own, it is unverified until it has been checked.
     pub fn put_part(&mut self, label: &RecordLabel, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         let end = offset.saturating_add(bytes.len() as u64);
@@ -213,8 +221,9 @@ impl Store {
         let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
         self.add_chunk(extents.clone(), offset, bytes);
         if is_whole {
-            self.drafts.remove(&label.record);
-            self.hold(label.clone(), extents, Cohort::OF_ONE, None)?;
+            let (label, verified_in) =
+                self.drafts.remove(&label.record).expect("it was just filled").finish();
+            self.hold(label, extents, Cohort::OF_ONE, verified_in)?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 //! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
 //! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
 //! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
-//! | step | the next sample of every reader | `order` |
+//! | step | the next sample of every reader | `order`, `table` |
 
 mod band;
 mod choice;
@@ -17,6 +17,7 @@ mod order;
 mod seat;
 mod shape;
 mod spec;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -26,11 +27,12 @@ use self::choice::{Copies, Reading, Rows, share_disk};
 pub use self::{
     band::{Band, Braids},
     dealing::Dealing,
-    lot::{Arrangement, Content, Lot},
+    lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Drawn, Order},
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},
+    table::StepTable,
 };
 use crate::{Epoch, JobSpec, RandomKey, SampleId, SchemeKind, SizeProfile};
 
@@ -160,8 +162,11 @@ impl Grid {
 
     /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.
     pub fn reader_of(&self, sample: SampleId, tick: Tick) -> Option<Reader> {
-        let lot = self.lots.get(self.lots.partition_point(|lot| lot.content().ids.end <= sample))?;
-        let place = lot.place_of(tick, sample);
-        Some(lot.band_with(place.0 / self.readers).reader_at(tick, place))
+        Some(self.lots.get(self.lot_of(sample))?.locate(tick, sample).reader)
+    }
+
+    /// Which of the [`lots`](Self::lots) has this training sample.
+    pub fn lot_of(&self, sample: SampleId) -> usize {
+        self.lots.partition_point(|lot| lot.content().ids.end <= sample)
     }
 }

@@ -1,6 +1,7 @@
 //! The rows of the table.
 
 mod multicast_sender;
+mod tcp;
 mod worker;
 
 use anyhow::Result;
@@ -28,4 +29,7 @@ pub const ROWS: &[Row] = &[
     Row { name: "worker_first_epoch", measure: worker::in_a_first_epoch },
     Row { name: "worker_on_a_disk", measure: worker::on_a_disk },
     Row { name: "read_back", measure: worker::read_back },
+    Row { name: "tcp_sender", measure: tcp::sender },
+    Row { name: "tcp_sender_first_epoch", measure: tcp::first_epoch_sender },
+    Row { name: "relay", measure: tcp::relay },
 ];

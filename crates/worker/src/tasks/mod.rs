@@ -11,6 +11,7 @@
 //! | list | 1 for the slice, and 1 for the validation part |
 //! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
 
+mod braid;
 mod decode;
 mod plan;
 mod serve;
@@ -19,7 +20,10 @@ mod watchdog;
 mod whole_cache;
 
 pub use self::{
-    decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    braid::BraidToDecode,
+    decode::{
+        ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
+    },
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },

@@ -71,7 +71,11 @@ impl<'a> Job<'a> {
             nodes.push(bench.start(&bench.far, "worker", &flags)?);
         }
         for number in 0..relays {
-            nodes.push(bench.start(&bench.far, "relay", &format!("--name r{number}"))?);
+            nodes.push(bench.start(
+                &bench.far,
+                "relay",
+                &format!("--name r{number} --listen {}:0", bench.far.address),
+            )?);
         }
         for number in 0..SENDERS {
             nodes.push(bench.start(&bench.far, "sender", &format!("--name s{number} {corpus}"))?);
