@@ -151,7 +151,8 @@ impl Victim {
             goal: Some(first_goal(stream)),
             checkpoint: None,
         })));
-        // The plan comes back from the worker's pool at its next turn.
+        // The plan comes back from the worker's pool at its next turn, and the cache at the one after.
+        self.order(Order::Alive);
         self.order(Order::Alive);
     }
 
