@@ -46,6 +46,10 @@ pub struct DiskPlan {
     pub(super) idle_bytes: u64,
     /// The most that the coming slice and all that is owed can weigh together.
     pub(super) exchange_bytes: u64,
+    /// How much of those is held.
+    pub(super) exchanging_bytes: u64,
+    /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
+    pub(super) lasting_kept_bytes: u64,
     /// See [`Self::keep_room_for_trainers`].
     pub(super) kept_room_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
@@ -135,6 +139,8 @@ impl DiskPlan {
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             idle_bytes: 0,
             exchange_bytes: 0,
+            exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
+            lasting_kept_bytes: 0,
             kept_room_bytes: 0,
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
@@ -328,6 +334,7 @@ impl DiskPlan {
         let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
         self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
         self.idle_bytes = self.idle_bytes - before.idle_bytes() + after.idle_bytes();
+        self.exchanging_bytes = self.exchanging_bytes - before.exchanging_bytes() + after.exchanging_bytes();
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.pinned_samples = self.pinned_samples - u32::from(before.pinned) + u32::from(after.pinned);

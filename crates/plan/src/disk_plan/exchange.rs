@@ -6,6 +6,9 @@
 use super::{accounts::DiskPlan, entry::Place};
 use crate::{RecordId, SampleId, Stream};
 
+/// What is kept for later exchanges leaves this part of the coming slice free, so that samples can move.
+const SLACK_DIVISOR: u64 = 4;
+
 impl DiskPlan {
     pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
         let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));
@@ -18,6 +21,17 @@ impl DiskPlan {
         self.exchange_bytes = kept
             .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
+        let kept = self.entries.values().filter(|entry| entry.place == Place::Kept);
+        let needed_bytes = self.incoming_bytes + self.incoming_bytes / SLACK_DIVISOR + self.validation.bytes;
+        self.lasting_kept_bytes =
+            self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
+    }
+
+    /// Whether so many bytes more would leave all that can be kept beside the coming slice. If not, it pays to wait
+    /// for receipts.
+    pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
+        self.lasting_kept_bytes == 0
+            || (self.exchanging_bytes + self.lasting_kept_bytes).saturating_add(bytes) <= self.budget_bytes()
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until
@@ -41,7 +55,7 @@ impl DiskPlan {
 
     /// Whether the coming slice may need the room of what is owed.
     pub fn needs_receipts(&self) -> bool {
-        self.exchange_bytes > self.limit()
+        self.exchange_bytes.saturating_add(self.lasting_kept_bytes) > self.limit()
     }
 
     /// The sample's next owner will not ask for it again.
@@ -58,6 +72,7 @@ impl DiskPlan {
 
     /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
     pub fn stop_owing(&mut self) {
+        self.lasting_kept_bytes = 0;
         for record in self.sorted(|entry| entry.place == Place::Owed) {
             self.hand_over(record);
         }

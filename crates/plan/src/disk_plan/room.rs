@@ -55,6 +55,7 @@ impl DiskPlan {
     pub fn has_room_to_spare(&self, bytes: u64) -> bool {
         let kept_bytes = self.kept_room_bytes.saturating_add(self.validation.missing_bytes);
         (self.used_bytes - self.idle_bytes).saturating_add(kept_bytes).saturating_add(bytes) <= self.limit()
+            && self.spares_what_is_kept(bytes)
     }
 
     /// Whether to fetch `sample` now, with `in_flight` bytes already asked for. While trainers still
