@@ -1,5 +1,7 @@
 //! All that a node asks of a job's plan, whether or not the job has readers.
 
+use smallvec::SmallVec;
+
 use crate::{
     Broadcast, Budget, DiskLimit, Epoch, JobSpec, Leg, Membership, ReadingOrder, RecordId, SampleId, Scheme,
     Share, StorageMap, Stream, WorkerIx, grid_layout::GridLayout,
@@ -28,6 +30,9 @@ pub trait Layout: Send {
 
     /// Who is the last to have been given each of `samples` to train on, once a leg has been delivered.
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>>;
+
+    /// The workers whose slices have the sample in a leg's round, each once.
+    fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]>;
 
     /// The part of `worker` in a stream. `held` is what its disk has, sorted.
     fn share(&mut self, route: Route, worker: WorkerIx, held: &[RecordId]) -> Share;
@@ -70,6 +75,10 @@ impl Layout for SchemeLayout {
 
     fn keepers(&mut self, epoch: Epoch, _: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
         self.scheme.owners(epoch, samples).into_iter().map(Some).collect()
+    }
+
+    fn owners(&mut self, epoch: Epoch, _: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {
+        self.scheme.owners(epoch, &[sample]).into()
     }
 
     fn share(&mut self, route: Route, worker: WorkerIx, _: &[RecordId]) -> Share {

@@ -2,6 +2,8 @@
 
 use std::collections::{BinaryHeap, VecDeque};
 
+use rustc_hash::FxHashMap;
+
 use super::{
     budget::Budget,
     cohorts::{Cohort, Cohorts, Departure},
@@ -46,6 +48,8 @@ pub struct DiskPlan {
     pub(super) idle_bytes: u64,
     /// The most that the coming slice and all that is owed can weigh together.
     pub(super) exchange_bytes: u64,
+    /// For samples that are owed to several workers: how many receipts are to come before the last.
+    pub(super) earlier_receipts: FxHashMap<RecordId, usize>,
     /// How much of those is held.
     pub(super) exchanging_bytes: u64,
     /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
@@ -139,6 +143,7 @@ impl DiskPlan {
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             idle_bytes: 0,
             exchange_bytes: 0,
+            earlier_receipts: FxHashMap::default(),
             exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
             lasting_kept_bytes: 0,
             kept_room_bytes: 0,

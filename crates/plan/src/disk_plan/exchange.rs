@@ -11,6 +11,8 @@ const SLACK_DIVISOR: u64 = 4;
 
 impl DiskPlan {
     pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
+        let shared = owed.chunk_by(PartialEq::eq).filter(|owners| owners.len() > 1);
+        self.earlier_receipts = shared.map(|owners| (owners[0].into(), owners.len() - 1)).collect();
         let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));
         for (record, place) in placed.map(|(sample, place)| (RecordId::from(sample), place)) {
             if self.is(record, |entry| entry.held && entry.place == Place::None) {
@@ -61,7 +63,9 @@ impl DiskPlan {
     /// The sample's next owner will not ask for it again.
     pub fn hand_over(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
-        if self.is(record, |entry| entry.place == Place::Owed) {
+        if let Some(to_come @ 1..) = self.earlier_receipts.get_mut(&record) {
+            *to_come -= 1;
+        } else if self.is(record, |entry| entry.place == Place::Owed) {
             self.update(record, |entry| entry.place = Place::HandedOver);
         }
     }
@@ -73,6 +77,7 @@ impl DiskPlan {
     /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
     pub fn stop_owing(&mut self) {
         self.lasting_kept_bytes = 0;
+        self.earlier_receipts.clear();
         for record in self.sorted(|entry| entry.place == Place::Owed) {
             self.hand_over(record);
         }

@@ -19,6 +19,7 @@ pub struct Share {
     pub has_fixed_packets: bool,
     pub last_uses: Vec<LastUse>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
+    /// A sample is listed once for each of those, in a row.
     pub owed: Vec<SampleId>,
     /// What other workers will come for in later exchanges. It stays as far as there is room.
     pub kept: Vec<SampleId>,

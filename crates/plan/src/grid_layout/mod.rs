@@ -15,12 +15,14 @@ mod timetable;
 mod turn;
 mod worker;
 
+use smallvec::SmallVec;
+
 use self::{clocks::Clocks, sender::SegmentPlanner, timetable::Timetable, worker::ShareBuilder};
 use crate::{
     Broadcast, Budget, DiskLimit, Epoch, JobSpec, Layout, Leg, Membership, RecordId, Route, SampleId,
     SendingOrder, Share, StorageMap, Stream, WorkerIx,
     grid::{Dealing, Grid},
-    scheme::merge_holdings,
+    scheme::{distinct, merge_holdings},
     threads::{in_parallel, threads_for},
 };
 
@@ -65,6 +67,11 @@ impl Layout for GridLayout {
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
         let clocks = Clocks::new(&self.grid, epoch, leg);
         samples.iter().map(|&sample| Some(self.dealing.worker(clocks.keeper(&self.grid, sample)?))).collect()
+    }
+
+    fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {
+        let draws = LegPlan::cached(&mut self.plan, &self.grid, epoch, leg).clocks.draws(&self.grid, sample);
+        distinct(draws.map(|(_, reader)| self.dealing.worker(reader)))
     }
 
     fn share(&mut self, Route { stream, epoch, leg }: Route, worker: WorkerIx, held: &[RecordId]) -> Share {

@@ -161,6 +161,8 @@ impl PlanTask {
             let is_first = |&(position, sample): &_| repeats.positions_of(sample).all(|it| position <= it);
             return samples.iter().copied().enumerate().filter(is_first).map(|(_, sample)| sample).collect();
         }
+        // Where a sample may have several owners, its keeper awaits a receipt from those that had it already too.
+        let released = released.filter(|_| self.spec.has_plain_epochs());
         let mut ours = released.map(|released| released.samples.to_vec()).unwrap_or_default();
         ours.sort_unstable();
         share
@@ -220,12 +222,13 @@ impl PlanTask {
                 let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
                 share.owed = layout.share(last, us, &[]).slice().collect();
             } else {
-                let mut split = |samples: Vec<_>, epoch, leg| -> (Vec<_>, Vec<_>) {
-                    let mut keepers = layout.keepers(epoch, leg, &samples).into_iter();
-                    samples.into_iter().partition(|_| keepers.next() == Some(Some(us)))
-                };
-                let (ours, _) = split(training_samples(&self.held, &self.spec), release.epoch, last_leg);
-                (share.kept, share.owed) = split(ours, portion.epoch, *leg);
+                let held = training_samples(&self.held, &self.spec);
+                let keepers = layout.keepers(release.epoch, last_leg, &held);
+                for (sample, _) in held.into_iter().zip(keepers).filter(|&(_, keeper)| keeper == Some(us)) {
+                    let owners = layout.owners(portion.epoch, *leg, sample);
+                    share.owed.extend(owners.iter().map(|_| sample));
+                    share.kept.extend(owners.is_empty().then_some(sample));
+                }
             }
         }
         let source = |((round, owner), samples): ((_, u32), _)| {
