@@ -1,6 +1,8 @@
 //! What a disk plan knows of each sample, and the totals that it keeps in step with that.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
 
 use super::{
     budget::Budget,
@@ -8,7 +10,7 @@ use super::{
     entry::{Entry, Place, ValidationTotals},
     record_map::RecordMap,
     share::Share,
-    victim::{Claim, Victim},
+    victim::{Claim, Class, Victims},
 };
 use crate::{Arrival, Holding, RecordId, SampleId, SizeProfile, Stream};
 
@@ -46,6 +48,12 @@ pub struct DiskPlan {
     pub(super) idle_bytes: u64,
     /// The most that the coming slice and all that is owed can weigh together.
     pub(super) exchange_bytes: u64,
+    /// For samples that are owed to several workers: how many receipts are to come before the last.
+    pub(super) earlier_receipts: FxHashMap<RecordId, usize>,
+    /// How much of those is held.
+    pub(super) exchanging_bytes: u64,
+    /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
+    pub(super) lasting_kept_bytes: u64,
     /// See [`Self::keep_room_for_trainers`].
     pub(super) kept_room_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
@@ -56,7 +64,7 @@ pub struct DiskPlan {
     pub(super) validation: ValidationTotals,
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
-    pub(super) victims: [Option<BinaryHeap<Victim>>; 2],
+    pub(super) victims: [Option<Victims>; 2],
     /// How many samples that this stream had brought have made way for trainers.
     pub(super) pushed_out: u32,
     /// Copies that were dropped or turned away for want of room.
@@ -135,6 +143,9 @@ impl DiskPlan {
             used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
             idle_bytes: 0,
             exchange_bytes: 0,
+            earlier_receipts: FxHashMap::default(),
+            exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
+            lasting_kept_bytes: 0,
             kept_room_bytes: 0,
             outgoing_bytes: outgoing_bytes.max(pinned_bytes),
             pinned_bytes,
@@ -281,6 +292,13 @@ impl DiskPlan {
         self.slice_missing == 0 && self.validation.missing_samples == 0 && self.awaited == 0
     }
 
+    /// About how many more samples the disk will hold than it does.
+    pub fn expected_growth(&self) -> usize {
+        let missing = self.awaited.max(self.slice_missing) + self.validation.missing_samples;
+        let mean_bytes = self.sizes.bytes().div_ceil(self.sizes.samples().max(1)).max(1);
+        (self.limit().saturating_sub(self.used_bytes) / mean_bytes).min(missing.into()) as usize
+    }
+
     /// More than a twentieth of a slice is still expected from the stream.
     pub fn awaits_much(&self) -> bool {
         self.awaited > self.slice_samples / 20
@@ -328,6 +346,7 @@ impl DiskPlan {
         let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
         self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
         self.idle_bytes = self.idle_bytes - before.idle_bytes() + after.idle_bytes();
+        self.exchanging_bytes = self.exchanging_bytes - before.exchanging_bytes() + after.exchanging_bytes();
         let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
         self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
         self.pinned_samples = self.pinned_samples - u32::from(before.pinned) + u32::from(after.pinned);
@@ -340,7 +359,7 @@ impl DiskPlan {
             }
             for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
                 if let Some(victims) = victims {
-                    victims.push(Victim::new(record, &after, claim));
+                    victims.push(Class::of(&after, claim), record);
                 }
             }
         }
