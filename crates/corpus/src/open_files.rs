@@ -32,6 +32,12 @@ pub struct OpenFiles(LazyLock<Arc<Slots>>);
 struct Slots {
     slots: Vec<Mutex<Option<OpenFile>>>,
     will_close: AtomicBool,
+    unshared: Arc<()>,
+}
+
+pub struct UnsharedFile {
+    pub file: Arc<File>,
+    _counted: Arc<()>,
 }
 
 struct OpenFile {
@@ -45,7 +51,11 @@ impl OpenFiles {
             let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
             let slots =
                 (0..(descriptors / DESCRIPTORS_PER_FILE).clamp(1, MOST_FILES)).map(|_| Mutex::default());
-            Arc::new(Slots { slots: slots.collect(), will_close: AtomicBool::new(false) })
+            Arc::new(Slots {
+                slots: slots.collect(),
+                will_close: AtomicBool::new(false),
+                unshared: Arc::default(),
+            })
         }))
     }
 
@@ -58,6 +68,13 @@ impl OpenFiles {
         let _replaced = self.slot_of(name).replace(OpenFile { name: name.into(), file: file.clone() });
         self.close_soon();
         Some(file)
+    }
+
+    /// Opens a file that only its caller will read, unless as many of those are open as there are slots.
+    pub fn open_unshared(&self, open: impl FnOnce() -> Option<File>) -> Option<UnsharedFile> {
+        let _counted =
+            Some(self.0.unshared.clone()).filter(|it| Arc::strong_count(it) <= self.0.slots.len())?;
+        Some(UnsharedFile { file: Arc::new(open()?), _counted })
     }
 
     pub fn forget(&self, name: &[u8]) {

@@ -1,6 +1,8 @@
 //! A manifest joined to its storage.
 
-use std::{fs, num::NonZero, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc, thread};
+use std::{
+    cell::OnceCell, fs, num::NonZero, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc, thread,
+};
 
 use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
@@ -9,7 +11,7 @@ use crate::{
     Change, CorpusError, Location, Manifest, Synthetic,
     error::shown,
     manifest::{Entry, Files, Origin, StagedFile},
-    open_files::{OpenFiles, prefetch},
+    open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
     source::{self, File, Patience, Source, Stamp, Storage},
     staging::{StagingFolder, restore},
@@ -60,6 +62,8 @@ struct FileSample<'a> {
     sample: SampleId,
     file: File,
     range: Range<u64>,
+    /// If the sample is the whole file.
+    own_file: OnceCell<Option<UnsharedFile>>,
 }
 
 impl FileCorpus {
@@ -70,7 +74,10 @@ impl FileCorpus {
         let file =
             File { path: key[..place.path_bytes].into(), stamp: Stamp::of_any_version(place.stamp.bytes) };
         let range = place.offset..place.offset + size;
-        Ok((Label { sample, size, hash, key }, FileSample { corpus: self, sample, file, range }))
+        Ok((
+            Label { sample, size, hash, key },
+            FileSample { corpus: self, sample, file, range, own_file: OnceCell::new() },
+        ))
     }
 
     /// Makes the copy again if it is gone, cut short or unreadable.
@@ -103,15 +110,19 @@ impl FileSample<'_> {
     /// The file, or its staged copy, if that is on a disk and nothing is wrong with it.
     fn on_disk(&self) -> Option<Arc<fs::File>> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
-        open_files.get_or_open(&self.file.path, || match files.staged_file(&self.file.path) {
+        let open = || match files.staged_file(&self.file.path) {
             Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
             None => source.open(&self.file),
-        })
+        };
+        if self.range == (0..self.file.stamp.bytes) {
+            return Some(self.own_file.get_or_init(|| open_files.open_unshared(open)).as_ref()?.file.clone());
+        }
+        open_files.get_or_open(&self.file.path, open)
     }
 
     /// It mends a staged copy, and says what is wrong with any other file.
     fn read_by_name(&self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        let Self { corpus, sample, file, range } = self;
+        let Self { corpus, sample, file, range, .. } = self;
         check_range(*sample, range.end - range.start, offset, into.len())?;
         match corpus.files.staged_file(&file.path) {
             Some(staged) => corpus.read_staged(staged, range.start + offset, into),

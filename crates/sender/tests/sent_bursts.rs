@@ -36,7 +36,8 @@ use reshuffle_wire::{
 const MASTER: LinkId = LinkId(1);
 const RELAY: LinkId = LinkId(2);
 /// Two stripes each, and a little more in all than a sender keeps whole.
-const SAMPLE_BYTES: u64 = 5_000_000;
+/// Two stripes of equal length.
+const SAMPLE_BYTES: u64 = 2 * 610 * 4096;
 const SAMPLES: u64 = 23;
 
 /// Every sample is the same.
