@@ -50,11 +50,11 @@ impl Votes {
         self.have_quorums.insert(ledger, report.has_warm_quorum);
     }
 
-    /// Whether every other master has said that it has no quorum, or is of another run.
+    /// Whether every other master has said that it has no quorum, or is of another run. With etcd, none need say so.
     pub fn has_no_rival(&self, run: RunId) -> bool {
         let is_foreign = |ledger: &Host| self.runs_held.iter().any(|it| it.0 == *ledger && it.1 != run);
         self.have_quorums.iter().filter(|&(ledger, has)| !has || is_foreign(ledger)).count()
-            == self.other_ledgers
+            >= self.other_ledgers
     }
 
     pub fn is_saving(&self) -> bool {
