@@ -47,6 +47,13 @@ impl MemoryCorpus {
         )
     }
 
+    /// A corpus with so many training samples of each size for one.
+    pub fn enlarged(&self, factor: usize) -> Self {
+        let copies = |label: &Label| if label.sample < self.training_samples.into() { factor } else { 1 };
+        let sizes = self.labels.iter().flat_map(|label| vec![label.size; copies(label)]);
+        Self::of(self.training_samples * factor as u32, sizes.collect(), u32::MAX)
+    }
+
     fn of(training_samples: u32, sizes: Vec<u64>, variants: u32) -> Self {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];

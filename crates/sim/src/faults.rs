@@ -66,6 +66,8 @@ pub enum Fault {
     Force,
     /// Every node restarts on the state that an earlier release would have left. Only in jobs that are aimed at it.
     Upgrade,
+    /// A worker restarts with stored XORs that were made wrongly. Only in jobs with readers.
+    WrongXors,
 }
 
 impl Fault {

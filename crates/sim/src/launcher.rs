@@ -37,6 +37,7 @@ pub struct Launcher {
     /// The release before the last, in which an old checkpoint may lie.
     earlier: Option<Release>,
     corpus_samples: u32,
+    readers: Option<u32>,
     /// The last release that each trainer has read to the end.
     finished: BTreeMap<Host, Release>,
     random: Random,
@@ -46,9 +47,13 @@ pub struct Launcher {
 impl Launcher {
     pub fn new(scenario: &Scenario, restless: bool, mut random: Random) -> Self {
         let (roster, epoch) = (scenario.first_members(), scenario.first_epoch);
+        let readers = scenario.spec.grid.as_ref().map(|grid| grid.readers);
         let mut checkpoints = Random::new(scenario.spec.seed, "checkpoints");
         // Now and then the job is new, and the checkpoint is of one that ran on other machines.
         let checkpoint = (restless && checkpoints.one_in(12)).then(|| {
+            if readers.is_some() {
+                return Checkpoint::at_step(1 + checkpoints.below(8) as u32).expect("that is not the start");
+            }
             let members = Membership::numbered(1 + checkpoints.below(12)).expect("that is a fair number");
             Checkpoint::new(None, &members, &[checkpoints.below(8) as u32], false).expect("it has one count")
         });
@@ -72,6 +77,7 @@ impl Launcher {
             anew: None,
             earlier,
             corpus_samples,
+            readers,
             finished,
             random,
             checkpoints,
@@ -116,6 +122,10 @@ impl Launcher {
         let random = &mut self.checkpoints;
         let last = self.release.as_ref().filter(|_| self.restless && random.one_in(odds))?;
         let saved_in = self.earlier.as_ref().filter(|_| random.one_in(4)).unwrap_or(last);
+        if let Some(readers) = self.readers {
+            let checkpoint = Checkpoint::at_step(random.below((self.corpus_samples / readers) as usize + 3) as u32);
+            return Some(Portion { epoch: saved_in.epoch, checkpoint }).filter(|portion| *portion != last.portion());
+        }
         let most = (self.corpus_samples / saved_in.members.count()) as usize + 2;
         let counts = if random.one_in(4) { saved_in.members.count() } else { 1 };
         let trained = Vec::from_iter((0..counts).map(|_| random.below(most) as u32));
@@ -143,7 +153,10 @@ impl Launcher {
             None => (self.anew.as_ref().unwrap_or(&self.next).clone(), None),
         };
         if self.restless && worker == 0 && now.as_secs() % 4 < 2 && portion.checkpoint.is_some() {
-            portion.checkpoint = Checkpoint::new(None, &self.roster, &[1], false).ok();
+            portion.checkpoint = match self.readers {
+                Some(_) => Checkpoint::at_step(1),
+                None => Checkpoint::new(None, &self.roster, &[1], false).ok(),
+            };
         }
         (portion, members)
     }

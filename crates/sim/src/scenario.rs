@@ -19,6 +19,7 @@ use crate::{
     launches::Launches,
     network::Host,
     random::Random,
+    readers::FIRST_READERS_SEED,
 };
 
 /// Jobs from this seed on use multicast, and from the next on peers.
@@ -132,7 +133,10 @@ pub struct WorkerSetup {
 
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
-        let (mut scenario, random) = (Self::draw_job(seed), &mut Random::new(seed, "masters"));
+        let (mut scenario, random) = (Self::draw_job(seed % FIRST_READERS_SEED), &mut Random::new(seed, "masters"));
+        if seed >= FIRST_READERS_SEED {
+            scenario.add_readers(&mut Random::new(seed, "readers"));
+        }
         // A node that lists several masters must be given a name.
         scenario.job =
             (scenario.masters > 1 || random.one_in(2)).then(|| "job".parse().expect("that is a name"));
@@ -622,6 +626,7 @@ impl fmt::Display for Scenario {
         let JobSpec { scheme, spare, sizes, .. } = &self.spec;
         writeln!(f, "{fault_mix:?}: {faults:?}{}", if self.disks_lag { ", and slow syncs" } else { "" })?;
         writeln!(f, "{scheme}, spare {spare}, {} samples, {} bytes", sizes.samples(), sizes.bytes())?;
+        writeln!(f, "{:?}", self.spec.grid)?;
         writeln!(f, "validation: {:?}, {} bytes", sizes.validation_ids(), sizes.validation_bytes())?;
         let ledgers = if self.shares_a_ledger { "one ledger" } else { "a ledger each" };
         writeln!(

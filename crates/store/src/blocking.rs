@@ -82,6 +82,12 @@ impl BlockingStore {
         Ok(self.write()?)
     }
 
+    /// The store must have room for it.
+    pub fn put_verified(&mut self, record: Verified) -> Result<(), Box<dyn Error>> {
+        self.store.put(record, Cohort::OF_ONE, Round::MIN)?;
+        Ok(self.write()?)
+    }
+
     /// Writes what has been placed, and erases the records of what has been removed.
     pub fn write(&mut self) -> Result<(), DiskError> {
         let written = self.store.begin_write_or_erasure().run(&*self.disk);

@@ -1,12 +1,13 @@
 //! What each worker's slice must be, from a planner that has seen no other epoch and no fault.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Portion, PortionId, Scheme, Stream, WorkerIx};
+use reshuffle_plan::{RecordId, Route, Share, grid::{Dealing, Grid, StepTable}};
 use reshuffle_wire::control::Goal;
 
 use super::{
-    ensure,
+    Verdict, ensure,
     rest::{self, Dealt, Slice},
 };
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
@@ -39,6 +40,7 @@ impl Slices {
         let key = (portion.id(), members.names().to_vec());
         if !self.known.contains_key(&key) {
             let dealt = match &portion.checkpoint {
+                _ if self.spec.grid.is_some() => self.deal_to_readers(portion, members)?,
                 Some(checkpoint) => {
                     rest::deal(&self.deal(portion.epoch, &checkpoint.first_members())?, checkpoint, members)
                 }
@@ -57,6 +59,56 @@ impl Slices {
         let build = || (members.clone(), reshuffle_plan::scheme(&self.spec, members));
         let (_, planner) = self.planner.get_or_insert_with(build);
         if goal.stream == Stream::Step { planner.arrivals(goal.epoch, worker) } else { Vec::new() }
+    }
+
+    /// What the worker is to hold and to be sent, if its disk has just these records. Only for a job with readers.
+    pub fn share(&self, goal: Goal, members: &Membership, worker: WorkerIx, held: &[RecordId]) -> Share {
+        let route = Route { stream: goal.stream, epoch: goal.epoch, leg: goal.leg };
+        reshuffle_plan::layout(&self.spec, members).share(route, worker, held)
+    }
+
+    /// A slice as the unit of this worker's disk.
+    pub fn unit_bytes(&self, members: &Membership, worker: &str) -> f64 {
+        match self.spec.grid.as_ref().zip(members.index_of(worker)) {
+            Some((grid, worker)) => {
+                let readers = Dealing::new(&self.spec, members).readers(worker).len();
+                self.spec.epoch_bytes() as f64 * readers as f64 / f64::from(grid.readers)
+            }
+            None => self.spec.epoch_bytes() as f64 / f64::from(members.count()),
+        }
+    }
+
+    /// Trainers must find each sample of the slice at the step and the reader that draw it.
+    pub fn check_steps(&self, epoch: Epoch, table: Option<&StepTable>, slice: &Slice) -> Verdict {
+        ensure!(table.is_some() == self.spec.grid.is_some(), "promise 1: just the jobs with readers have steps");
+        let Some(StepTable { readers, steps, holes, .. }) = table else { return Ok(()) };
+        let (grid, width) = (Grid::new(&self.spec), readers.len() as u64);
+        let (order, cells) = (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
+        let draw = |cell: u64| order.draw(readers[(cell % width) as usize], (cell / width) as u32);
+        let listed = cells.filter(|cell| !holes.contains(cell)).map(|cell| draw(cell).map(|it| it.sample));
+        ensure!(listed.eq(slice.iter().copied().map(Some)), "promise 1: the steps {table:?} are not the slice's");
+        Ok(())
+    }
+
+    /// Goes through the whole job's draws, which know no membership, and hands each to its reader's worker.
+    fn deal_to_readers(&self, portion: &Portion, members: &Membership) -> Result<Dealt, String> {
+        let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
+        let (order, readers) = (grid.order(portion.epoch), Vec::from_iter(0..grid.readers()));
+        let (mut slices, mut uses) = (vec![Vec::new(); members.names().len()], BTreeSet::new());
+        for drawn in order.slice(&readers, 0) {
+            ensure!(uses.insert((drawn.sample, drawn.tick)), "promise 1: {drawn:?} is drawn twice in a pass");
+            if drawn.step >= portion.first_step() {
+                slices[dealing.worker(drawn.reader) as usize].push(drawn.sample);
+            }
+        }
+        let is_one_pass = self.spec.grid.as_ref().is_some_and(|grid| grid.sources.is_empty());
+        ensure!(
+            !is_one_pass || uses.iter().map(|it| it.0).eq(0..self.spec.sizes.samples()),
+            "promise 1: epoch {} does not draw the whole corpus",
+            portion.epoch
+        );
+        let samples = grid.readers() * order.steps().saturating_sub(portion.first_step());
+        Ok(Dealt { slices: slices.into_iter().map(Slice::from).collect(), samples, padded: Vec::new() })
     }
 
     fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Slice>, String> {

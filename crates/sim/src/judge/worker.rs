@@ -12,7 +12,7 @@ use std::{
 };
 
 use reshuffle_node::{HEARTBEAT, Time};
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Share, Stream, Wanted};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
@@ -44,6 +44,8 @@ pub struct WorkerWatch {
     name: String,
     setup: WorkerSetup,
     fault_mix: FaultMix,
+    /// Its samples have one size, and nothing harms its disk.
+    has_room_for_its_records: bool,
     pub disk: DiskWatch,
     lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
@@ -119,6 +121,8 @@ impl WorkerWatch {
             name,
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
+            has_room_for_its_records: scenario.fault_mix != FaultMix::Random
+ && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
             disk,
             lease_file: folder.lease.clone(),
             leases,
@@ -201,7 +205,11 @@ impl WorkerWatch {
         let (goal, known) = (self.process.goal, &mut self.process);
         let Some(roster) = &known.roster else { return Ok(()) };
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
-        let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
+        let spare_bytes = match slices.spec.grid {
+            // A product that is whole may be rounded either way.
+            Some(_) => spare * slices.unit_bytes(roster, &self.name) + 1e-3,
+            None => spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count()),
+        };
         let budget = |slice_bytes| {
             self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
         };
@@ -372,6 +380,9 @@ impl WorkerWatch {
             return Err(format!("{name} has needs but no goal"));
         };
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
+        if slices.spec.grid.is_some() {
+            return self.check_records(goal, slices.share(goal, roster, index, &self.disk.durable_records()));
+        }
         let arrivals = slices.arrivals(goal, roster, index);
         // Under faults a sample can be lost or pushed out, and be wanted again for good reason.
         if self.fault_mix == FaultMix::MasterCrashes {
@@ -385,6 +396,16 @@ impl WorkerWatch {
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
         self.check_side_information(&arrivals, needs)
+    }
+
+    /// Where no disk has a fault or lacks room, what is durable must be enough to decode the whole coming slice.
+    fn check_records(&self, goal: Goal, from_durable: Share) -> Verdict {
+        if goal.stream != Stream::Step || !self.has_room_for_its_records {
+            return Ok(());
+        }
+        let decoded = BTreeSet::from_iter(from_durable.arrivals.iter().flat_map(|it| it.wants.iter().copied()));
+        let others = from_durable.slice().filter(|&sample| !decoded.contains(&sample.into()));
+        self.disk.check_durable(others, "has no durable records from which to decode")
     }
 
     fn check_side_information(&mut self, arrivals: &[Arrival], needs: &Needs) -> Verdict {
@@ -563,6 +584,7 @@ impl WorkerWatch {
             header.count as usize == known.served.1.len(),
             "promise 1: {name}'s slice has the wrong length"
         );
+        slices.check_steps(release.epoch, header.steps.as_ref(), &known.served.1)?;
         if let Some(rest) = &header.rest {
             let expected = slices.dealt(&release.portion(), &release.members)?;
             let is_padding = release.members.index_of(name).is_some_and(|it| expected.padded.contains(&it));

@@ -1,0 +1,85 @@
+//! Jobs with readers. Each is the job of a lower seed, with readers added, so every kind of fault meets them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_plan::SchemeKind;
+use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
+
+use crate::{
+    faults::Fault,
+    judge::Verdict,
+    network::Host,
+    random::Random,
+    scenario::{FaultMix, Scenario},
+    world::World,
+};
+
+/// This seed plus any lower one is that job with readers.
+pub const FIRST_READERS_SEED: u64 = 100_000_000_000;
+
+/// No corpus is enlarged beyond these.
+const MOST_SAMPLES: u64 = 1000;
+const MOST_BYTES: u64 = 1 << 20;
+
+impl Scenario {
+    pub fn add_readers(&mut self, random: &mut Random) {
+        let workers = self.workers.len() as u64;
+        let readers = workers + random.pick(&[0, 0, 1, 2, workers]);
+        // The shapes that store XORs have 26 rows or more.
+        let rows = if self.fault_mix == FaultMix::Random { random.pick(&[1, 26, 36, 70]) } else { 40 };
+        let sizes = &self.spec.sizes;
+        let factor = (rows * readers).div_ceil(sizes.samples());
+        let is_small = factor * sizes.samples() <= MOST_SAMPLES && factor * sizes.bytes() <= MOST_BYTES;
+        if factor > 1 && (is_small || self.fault_mix == FaultMix::None) {
+            self.enlarge(factor);
+        }
+        let may_be_uncoded = self.link.peers.is_some() || self.fault_mix != FaultMix::None;
+        let odds = if self.link.peers.is_some() { 2 } else { 8 };
+        self.spec = self.spec.clone().with_readers(readers as u32);
+        self.spec.scheme = if may_be_uncoded && random.one_in(odds) { SchemeKind::Uncoded } else { SchemeKind::Grid };
+        if let Some(multicast) = &mut self.link.multicast {
+            multicast.has_braids = true;
+        }
+        self.faults.retain(|&fault| fault != Fault::Upgrade);
+        if self.faults.contains(&Fault::FlipBytes) || self.faults.contains(&Fault::OlderDisk) {
+            self.faults.push(Fault::WrongXors);
+        }
+    }
+
+    /// Disks and links grow with the corpus, so that the job takes as long as it did.
+    fn enlarge(&mut self, factor: u64) {
+        self.corpus = Arc::new(self.corpus.enlarged(factor as usize));
+        self.spec.sizes = self.corpus.sizes();
+        let disks = self.workers.iter_mut().map(|worker| &mut worker.disk_bytes);
+        let between_peers = self.link.peers.as_mut().map(|peers| &mut peers.bits_per_second);
+        for amount in disks.chain(between_peers).chain([&mut self.link.bits_per_second]).flatten() {
+            *amount *= factor;
+        }
+    }
+}
+
+impl World {
+    /// The worker comes back with XORs that pass their own hashes, but have wrong bytes.
+    pub fn make_xors_wrong(&mut self, worker: usize, lasts: Duration) -> Verdict {
+        let (copy, name) = (MemoryDisk::new(), Host::Worker(worker).to_string());
+        let durable = self.folders[worker].disk.snapshot();
+        copy.restore(&durable);
+        let store = BlockingStore::open(Box::new(copy.clone()), self.scenario.spec.id(), &name, 1);
+        let mut store = store.expect("a healthy disk opens");
+        let odds = self.random.pick(&[1, 4]);
+        let mut xors = Vec::from_iter(store.samples().filter(|(record, _)| record.is_xor()));
+        xors.sort_unstable();
+        xors.retain(|_| self.random.one_in(odds));
+        if xors.is_empty() {
+            return Ok(());
+        }
+        for (record, size) in xors {
+            store.remove(record);
+            let wrong = Verified::xor(record, Bytes::from(vec![0x5a; size as usize]));
+            store.put_verified(wrong).expect("it has the room of the right one");
+        }
+        store.sync().expect("the disk is healthy");
+        self.swap_disk(worker, &copy.snapshot(), lasts)
+    }
+}
