@@ -4,6 +4,20 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
 
+class Gaps:
+    """A few numbers, in order, that a count from 0 leaves out."""
+
+    def __init__(self, gaps: Sequence[int]) -> None:
+        self._gaps, self._others_before = gaps, [gap - count for count, gap in enumerate(gaps)]
+
+    def other(self, index: int) -> int:
+        """The number that has this index among those that are no gaps."""
+        return index + bisect_right(self._others_before, index)
+
+    def others_before(self, number: int) -> int:
+        return number - bisect_left(self._gaps, number)
+
+
 class StepTable:
     """A slice is a table without its holes, line by line: a line for each step, a column for each reader.
 
@@ -28,12 +42,14 @@ class StepTable:
     ) -> None:
         self.job_readers, self.readers, self.steps = job_readers, readers, range(first_step, end_step)
         self.holes, self.most_holes = holes, most_holes
-        self._first_cell = first_step * len(readers)
-        later = holes[bisect_left(holes, self._first_cell) :]
-        self._samples_before_holes = [cell - self._first_cell - count for count, cell in enumerate(later)]
+        self.cells = range(first_step * len(readers), end_step * len(readers))
+        self._holes = Gaps([it - self.cells.start for it in holes if it in self.cells])
 
     def place(self, position: int) -> tuple[int, int]:
         """The step and the reader of a position in the slice."""
-        cell = self._first_cell + position + bisect_right(self._samples_before_holes, position)
-        step, column = divmod(cell, len(self.readers))
+        step, column = divmod(self.cells[self._holes.other(position)], len(self.readers))
         return step, self.readers[column]
+
+    def position(self, cell: int) -> int:
+        """How many of the slice's samples come before this cell."""
+        return self._holes.others_before(cell - self.cells.start)

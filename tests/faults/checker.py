@@ -9,7 +9,7 @@ Whoever operates the job may add these, and each enables more checks.
 What has a `began` happened from then to `t`.
 
     job          members, scheme, spare, disk         the settings at the start; disk is bytes or null.
-                                                      With `transport`, if that is peers, and
+                                                      With `transport`, if that is peers, `readers`, and
                                                       `validation`, if a folder is held out
     members      began, add, remove, result           a change of membership
     evicted      worker                               the job evicted this worker
@@ -27,7 +27,8 @@ What has a `began` happened from then to `t`.
 Trainers that resume the rest of an epoch write one line, once they have read all of it:
 
     resumed      worker, epoch, checkpoint, members, keys, hashes, and `saved`: the checkpoint and members of
-                 the slices that it was taken in, and how many samples each member had `trained` on
+                 the slices that it was taken in, and how many samples each member had `trained` on.
+                 With readers it has `steps`, as `got` then does, and `saved` has only `from_step`
 
 These give `link_bytes` on a link that lost nothing, counted outside the job:
 
@@ -48,7 +49,7 @@ import statistics
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 
 BOOKKEEPING_BYTES_A_SAMPLE = 128
@@ -139,6 +140,7 @@ class Checker:
         for line in lines:
             self.lines[line["kind"]].append(line)
         self.job = next(iter(self.lines["job"]), None)
+        self.readers = self.job and self.job.get("readers")
         self.corpus, self.split = _hold_out(corpus, self.job and self.job.get("validation"))
         self.reference = None if reference is None else Checker(reference, self.corpus)
         self.validation_parts = defaultdict(dict)
@@ -169,7 +171,7 @@ class Checker:
         yield from (line["message"] for line in self.lines["failure"])
 
     def check_slices(self):
-        """Disjoint, balanced to one sample, together the whole corpus."""
+        """Disjoint, balanced to one sample, together the whole corpus. For readers, see `check_steps`."""
         for got in self.lines["got"]:
             if got["epoch"] != got["asked"] or got["worker"] not in got["members"]:
                 yield f"{got['worker']} asked for epoch {got['asked']} and got somebody else's slice"
@@ -179,7 +181,7 @@ class Checker:
         for release in self.releases.values():
             even = samples / len(release.members)
             for worker, keys in release.slices.items():
-                if not math.floor(even) <= len(keys) <= math.ceil(even):
+                if not (self.readers or math.floor(even) <= len(keys) <= math.ceil(even)):
                     yield f"{release}: {worker} has {len(keys)} samples where an even share is {even:.1f}"
             owners = Counter(key for keys in release.slices.values() for key in keys)
             if doubled := [key for key, count in owners.items() if count > 1]:
@@ -188,6 +190,29 @@ class Checker:
                 yield f"{release}: {min(foreign)!r} is not in the corpus"
             if len(release.slices) == len(release.members) and len(owners) != samples:
                 yield f"{release}: {len(owners)} of {samples} samples were dealt"
+
+    def check_steps(self):
+        """With readers: a sample has one step in an epoch, on any members. Slices differ by one reader."""
+        if not (self.readers and self.corpus):
+            return
+        steps, step_of, portions = math.ceil(len(self.corpus) / self.readers), {}, defaultdict(dict)
+        for line in self.lines["got"] + self.lines["resumed"]:
+            first = line["saved"]["from_step"] if "saved" in line else 0
+            listed = dict(zip(line["keys"], line["steps"], strict=True))
+            portions[line["epoch"], first, tuple(line["members"])][line["worker"]] = line["keys"]
+            what, even = f"epoch {line['epoch']}: {line['worker']}", self.readers / len(line["members"])
+            if any(step_of.setdefault((line["epoch"], key), step) != step for key, step in listed.items()):
+                yield f"{what} has a sample at another step than it had under other members"
+            if line["steps"] != sorted(line["steps"]) or not set(line["steps"]) <= set(range(first, steps)):
+                yield f"{what} has steps that are out of order, or are not from {first} to {steps}"
+            if max(Counter(line["steps"]).values(), default=0) > math.ceil(even):
+                yield f"{what} has over {math.ceil(even)} samples in a step"
+            if len(listed) <= math.floor(even) * (steps - first) - self.readers:
+                yield f"{what} has only {len(listed)} samples"
+        for (epoch, first, members), slices in portions.items():
+            left = [key for key in self.corpus if step_of.get((epoch, key), first) >= first]
+            if len(slices) == len(members) and sorted(chain(*slices.values())) != sorted(left):
+                yield f"epoch {epoch} from step {first} does not have each later sample once"
 
     def check_history(self):
         """Epoch and membership alone fix a slice and its order."""
@@ -233,7 +258,7 @@ class Checker:
                 yield f"{worker} got another rest of epoch {line['epoch']} when it asked again"
             if self.corpus and line["hashes"] != [self.corpus.get(key, [0, None])[1] for key in keys]:
                 yield f"{worker} misread the rest of epoch {line['epoch']}"
-        for (epoch, checkpoint, members), saved in saved_by_rest.items():
+        for (epoch, checkpoint, members), saved in [] if self.readers else saved_by_rest.items():
             before = slices[epoch, saved["checkpoint"], tuple(saved["members"])]
             left = {worker: keys[saved["trained"][worker] :] for worker, keys in before.items()}
             breaches = _judge_rest(left, slices[epoch, checkpoint, members], len(members))
@@ -413,7 +438,7 @@ class Checker:
         refill_slices = (
             SLICES_FOR_A_WIPE_BETWEEN_PEERS if has_peers else (2 + self.job["spare"]) * HEADER_FACTOR
         )
-        refill_bytes = refill_slices * corpus_bytes / len(self.job["members"])
+        refill_bytes = refill_slices * corpus_bytes / self._slices_in_corpus(len(self.job["members"]))
         for recovery in self.lines["recovery"]:
             if (sent := recovery["link_bytes"]) > recovery["wiped"] * refill_bytes + CONTROL_BYTES:
                 yield f"{sent} bytes were sent again after {recovery['name']}, though all were acknowledged"
@@ -424,7 +449,7 @@ class Checker:
             if has_peers and sent > PASSES_BETWEEN_PEERS * corpus_bytes:
                 yield f"epoch {epoch} took {sent} bytes, though peers had its samples"
             moved = self._moved_bytes(epoch)
-            if self.job["scheme"] == "ring" and self.job["spare"] >= 2 and sent > moved / 2:
+            if self.job["scheme"] in ("ring", "grid") and self.job["spare"] >= 2 and sent > moved / 2:
                 yield f"epoch {epoch} took {sent} bytes, over half of the {moved} that changed owner"
 
     def check_budget(self):
@@ -434,14 +459,15 @@ class Checker:
         smallest = max(min(size for size, _ in (self.corpus | self.split).values()), 1)
         sizes = sorted((size for size, _ in self.corpus.values()), reverse=True)
         # Allow for the fewest members, since a worker may fetch for a membership that no trainer ever sees.
-        fewest = self._fewest_members()
+        fewest = self._slices_in_corpus(self._fewest_members())
+        holes = -len(sizes) % (self.readers or 1)
         corpus_bytes = sum(sizes)
         largest_budget = (
-            sum(sizes[: math.ceil(len(sizes) / fewest)]) + self.job["spare"] * corpus_bytes / fewest
+            sum(sizes[: math.ceil((len(sizes) + holes) / fewest)]) + self.job["spare"] * corpus_bytes / fewest
         )
         # While the members change, a worker keeps its validation part under both memberships.
         held_out = sorted((size for size, _ in self.split.values()), reverse=True)
-        largest_budget += sum(held_out[: 2 * math.ceil(len(held_out) / fewest)])
+        largest_budget += sum(held_out[: 2 * math.ceil(len(held_out) / self._fewest_members())])
         most_samples, over = len(sizes) + len(held_out), set()
         for usage in self.lines["disk"]:
             worker = usage["worker"]
@@ -456,6 +482,10 @@ class Checker:
                 over.add(worker)
                 used = f"{usage['sample_bytes']} sample bytes and {usage['total_bytes']} in all"
                 yield f"{worker} had {used} at {usage['t']:.3f}, with a budget of {budget:.0f}"
+
+    def _slices_in_corpus(self, members):
+        """By the largest slice, since readers are dealt whole."""
+        return self.readers / math.ceil(self.readers / members) if self.readers else members
 
     def _moved_bytes(self, epoch):
         before, after = (
@@ -540,7 +570,7 @@ class Checker:
         fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
         part = self.validation_parts.get(around[0].members, {}).get(worker, self.split)
         part_bytes = sum(self.split.get(key, [0])[0] for key in part)
-        return fullest + part_bytes + self.job["spare"] * corpus_bytes / len(around[0].members)
+        return fullest + part_bytes + self.job["spare"] * corpus_bytes / self._slices_in_corpus(len(around[0].members))
 
     def summary(self):
         whole = sum(len(release.slices) == len(release.members) for release in self.releases.values())

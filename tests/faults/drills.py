@@ -40,6 +40,7 @@ def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
             flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
             flags += ["--mtu", args.mtu]
             settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk, "transport": args.transport}
+            settings["readers"] = args.readers
             with (
                 recorded_job(folder, corpus, WORKERS, flags, standby or args.standby, **settings) as job,
                 contextlib.ExitStack() as taps,

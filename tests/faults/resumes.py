@@ -6,7 +6,7 @@ import threading
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
-from faults.trainer import Record, Trainer
+from faults.trainer import Record, Trainer, listing
 
 LEAST_MEMBERS = 5
 
@@ -14,8 +14,8 @@ LEAST_MEMBERS = 5
 class ResumingLauncher:
     """Runs on a thread of its own. It only acts and records: the checker judges."""
 
-    def __init__(self, job, seed):
-        self._job, self._rng = job, random.Random(seed)
+    def __init__(self, job, seed, has_readers):
+        self._job, self._rng, self._has_readers = job, random.Random(seed), has_readers
         record = Record(job.records / "trainers.jsonl")
         self._trainers = {
             name: Trainer(job.cluster.socket(name), record, discard=number % 2 == 0)
@@ -65,18 +65,21 @@ class ResumingLauncher:
     def _resume(self, parts):
         """Goes on from a checkpoint somewhere in these slices, all of which have been read since."""
         last, members = parts[0], sorted(self._job.members)
-        trained = {part.worker: self._rng.randint(0, len(part) // 2) for part in parts}
-        checkpoint = reshuffle.checkpoint(last.members, trained, after=last.checkpoint)
-        saved = {"checkpoint": last.checkpoint, "members": last.members, "trained": trained}
+        if self._has_readers:
+            saved = point = {"from_step": self._rng.randint(last.steps[0] + 1, last.steps[len(last) // 2] + 1)}
+        else:
+            trained = {part.worker: self._rng.randint(0, len(part) // 2) for part in parts}
+            point = {"checkpoint": reshuffle.checkpoint(last.members, trained, after=last.checkpoint)}
+            saved = {"checkpoint": last.checkpoint, "members": last.members, "trained": trained}
 
         def resume(trainer):
             part = trainer.worker.epoch(
-                last.epoch, PATIENCE_S, members=members, checkpoint=checkpoint, progress=False
+                last.epoch, PATIENCE_S, members=members, **point, progress=False
             )
             hashes = [hashlib.sha256(sample).hexdigest()[:32] for sample in part]
             rest = {"epoch": part.epoch, "checkpoint": part.checkpoint, "members": part.members}
             trainer.record.write(
-                "resumed", worker=trainer.name, **rest, saved=saved, keys=list(part.keys), hashes=hashes
+                "resumed", worker=trainer.name, **rest, saved=saved, **listing(part), hashes=hashes
             )
             return part
 

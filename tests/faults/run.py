@@ -87,7 +87,7 @@ def lossy_job(args, folder, *flags, validation=None):
     flags += ("--loss", args.loss, "--loss-burst", 1 + args.seed % 3)
     flags += ("--senders", 2, "--relays", 2, "--mtu", args.mtu)
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
-    settings["validation"] = validation
+    settings |= {"validation": validation, "readers": args.readers}
     return recorded_job(folder, folder / "corpus", args.workers + 1, flags, args.standby, **settings)
 
 
@@ -109,6 +109,7 @@ def random_faults(args, folder, validation=None):
     lines = read_lines(records.iterdir())
     constants = ["--scheme", args.scheme, "--seed", args.seed, "--spare", args.spare]
     constants += ["--exclude", validation] if validation else []
+    constants += ["--readers", args.readers] if args.readers else []
     try:
         record_reference(lines, corpus, folder / "reference.jsonl", constants)
     except (reshuffle.Error, AssertionError) as failure:
@@ -120,7 +121,7 @@ def elastic_resumes(args, folder):
     """Resumes every epoch on other machines, under every fault but those of members and trainers."""
     rng = random.Random(args.seed)
     faults = [(it, roles) for it, roles in FAULTS if not {"member", "outsider", "trainer"} & set(roles)]
-    with lossy_job(args, folder) as job, ResumingLauncher(job, args.seed) as launcher:
+    with lossy_job(args, folder) as job, ResumingLauncher(job, args.seed, bool(args.readers)) as launcher:
         for drawn in draw_rounds(rng, job, args.passes, faults):
             in_parallel(lambda fault: inject_fault(job, *fault), [(*fault, rng.random()) for fault in drawn])
             launcher.await_resumes(rng.choice([0, 1, 2]))
@@ -139,7 +140,8 @@ PARTS = DRILLS | {part.__name__: part for part in (random_faults, elastic_resume
 
 def parse(argv=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--scheme", choices=SCHEMES, default="ring")
+    parser.add_argument("--scheme", choices=[*SCHEMES, "grid"], help="by default ring, or grid with readers")
+    parser.add_argument("--readers", type=int, help="8 or more. With over 13 the corpus has too few rows for XORs")
     parser.add_argument("--seed", type=int, default=0, help="of the shuffle and of the schedule")
     parser.add_argument(
         "--only", nargs="+", choices=PARTS, default=list(PARTS), metavar="PART", help="%(choices)s"
@@ -162,7 +164,9 @@ def parse(argv=None):
     group.add_argument("--train-s", type=float, default=0.05)
     group.add_argument("--discard", action="store_true", help="trainers discard what they have read")
     group.add_argument("--early-start", action="store_true", help="trainers ask for an early start")
-    return parser.parse_args(argv)
+    args = parser.parse_args(argv)
+    args.scheme = args.scheme or ("grid" if args.readers else "ring")
+    return args
 
 
 def main():

@@ -41,6 +41,14 @@ class Record:
             os.fdatasync(file.fileno())
 
 
+def listing(part):
+    """A slice's keys, and their steps if the job has readers."""
+    keys = {"keys": list(part.keys)}
+    with contextlib.suppress(reshuffle.Error):
+        return keys | {"steps": list(part.steps)}
+    return keys
+
+
 class Trainer:
     def __init__(self, socket, record, rank=0, ranks=1, discard=False, early_start=False):
         self.worker = reshuffle.connect(socket, local_rank=rank, local_ranks=ranks, timeout=None)
@@ -64,8 +72,7 @@ class Trainer:
             began = time.time()
             sample = {"key": part.keys[position], "hash": digest(part[position])}
             self.record_event("early read", **release, **sample, position=position, of=len(part), began=began)
-        keys = list(part.keys)
-        self.record_event("got", t=got_at, **release, asked=epoch, samples=part.corpus_samples, keys=keys)
+        self.record_event("got", t=got_at, **release, asked=epoch, samples=part.corpus_samples, **listing(part))
         return part
 
     def train(self, epoch, seconds=0.0, timeout=None):

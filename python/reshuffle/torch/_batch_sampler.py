@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from torch.utils.data import Sampler
 
 from reshuffle import Error
-from reshuffle.torch._by_steps import GlobalBatches, in_parts
+from reshuffle.torch._by_steps import BatchShare, GlobalBatches, in_parts
 
 if TYPE_CHECKING:
     from reshuffle.torch._dataset import Dataset
@@ -21,15 +21,16 @@ class GlobalBatchSampler(Sampler[list[int]]):
         self._batches = batches
 
     def __iter__(self) -> Iterator[list[int]]:
-        for first, end in pairwise([0, *self._ends()]):
+        own = self._share()
+        for first, end in pairwise(map(own.samples_before, range(own.batches + 1))):
             yield list(range(first, end))
 
     def __len__(self) -> int:
         if self.dataset._cursor.get().has_epoch:
-            return len(self._ends())
+            return self._share().batches
         return in_parts(self.dataset._whole_length(), self.steps, self.dataset.tail)
 
-    def _ends(self) -> list[int]:
+    def _share(self) -> BatchShare:
         if self.dataset._batches != self._batches:
             raise Error("a batch_sampler with another global_batch has taken this one's place")
-        return self.dataset._batch_ends()
+        return self.dataset._batch_share()

@@ -1,105 +1,139 @@
-"""How a machine's ranks divide its slice in a job with readers. See journal/batches-by-step.md."""
+"""How a machine's ranks divide its slice in a job with readers. See journal/batches-by-step.md.
 
-from dataclasses import dataclass
+Both ways have the methods of `RankPositions`. Their memory goes by the holes, and not by the slice.
+"""
 
-import numpy as np
-from numpy.typing import NDArray
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import chain
+from typing import NamedTuple
 
 from reshuffle import Error
-from reshuffle._step_table import StepTable
-from reshuffle.torch._positions import Tail
+from reshuffle._step_table import Gaps, StepTable
+from reshuffle.torch._positions import RankPositions, Tail
 from reshuffle.torch._ranks import Ranks
 
-Numbers = NDArray[np.int64]
-HOLE = -1
 
+class EqualShare:
+    """For a plain DataLoader under "drop" or "pad", whose batches have no room for a hole.
 
-class ListedPositions:
-    """The positions in a slice that one rank reads. It has the methods of `RankPositions`.
-
-    Args:
-        reads: What all local ranks read, in order.
-        local_ranks: The rank that makes each of those reads.
-        first_index: The index of this rank's first read.
+    Ranks take turns through the cells. Each reader fills its holes with samples of its own, so the steps do
+    not depend on the membership. Under "drop" those are its last, and the epoch ends so early that all can.
     """
 
-    def __init__(
-        self, reads: Numbers, local_ranks: Numbers, samples: int, ranks: Ranks, first_index: int = 0
-    ) -> None:
-        is_own, is_repeat = local_ranks == ranks.local_rank, np.ones(len(reads), bool)
-        is_repeat[np.unique(reads, return_index=True)[1]] = False
-        unread = np.flatnonzero(np.bincount(reads, minlength=samples) == 0)
-        self._own, self._first_index = reads[is_own], first_index
-        self._unread = unread[ranks.local_rank :: ranks.local_ranks]
-        self._repeated, self._read_again = reads[is_own & is_repeat], set(reads[is_repeat].tolist())
-        self.trained_before = 0
-        """The position before which unread samples were trained on, and not dropped."""
-        self.batch_ends: list[int] = []
-        """With global batches, how many samples this rank has read after each."""
+    def __init__(self, table: StepTable, ranks: Ranks, tail: Tail) -> None:
+        self._table, self._pads = table, tail == "pad"
+        cells = max(len(table.cells) - (not self._pads) * table.most_holes * len(table.readers), 0)
+        length = in_parts(cells, ranks.local_ranks, tail)
+        self._turns = RankPositions(ranks.local_rank, ranks.local_ranks, cells, length)
+        self._fillers = dict(_next_samples(table) if self._pads else _last_samples(table))
+        self._filling = {table.position(it) for it in self._fillers.values() if it in table.cells}
 
     def __len__(self) -> int:
-        return self._first_index + len(self._own)
+        return len(self._turns)
 
     def position(self, index: int) -> int:
-        return int(self._own[index - self._first_index])
+        return self._in_cell(self._turns.position(index))
 
     def dropped(self) -> list[int]:
-        return list(map(int, self._unread[self._unread >= self.trained_before]))
+        table, turns = self._table, self._turns
+        first, end = map(table.position, (table.cells.start + turns.slice_samples, table.cells.stop))
+        unread = [it for it in range(first, end) if it not in self._filling]
+        return [*map(self._in_cell, turns.dropped()), *unread[turns.local_rank :: turns.local_ranks]]
 
     def repeated(self) -> list[int]:
-        return list(map(int, self._repeated))
+        turns, holes = self._turns, [it - self._table.cells.start for it in self._fillers if self._pads]
+        own = [it for it in holes if it % turns.local_ranks == turns.local_rank]
+        return list(map(self._in_cell, own + turns.repeated()))
+
+    def is_read_once(self, position: int) -> bool:
+        return not (self._pads and position in self._filling) and self._turns.is_read_once(position)
+
+    def never_read_from(self, start: int) -> list[int]:
+        skipped = map(self.position, range(min(start, len(self))))
+        return [*filter(self.is_read_once, skipped), *self.dropped()]
+
+    def _in_cell(self, number: int) -> int:
+        cell = self._table.cells[number]
+        return self._table.position(self._fillers.get(cell, cell))
+
+
+class GlobalBatches(NamedTuple):
+    steps: int
+    """Of each batch."""
+    tail: Tail
+
+
+class BatchShare:
+    """For a batch sampler. A machine's ranks take turns through its samples of each global batch.
+
+    Args:
+        start: How many of the slice's steps come before the first batch. Indices count from there too.
+    """
+
+    def __init__(self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int) -> None:
+        self._table, self._ranks, self._start, self._pads = table, ranks, start, batches.tail == "pad"
+        self._cells, self._width = table.cells[start * len(table.readers) :], batches.steps * len(table.readers)
+        self.batches = in_parts(len(self._cells), self._width, batches.tail)
+        # Each batch has so many *seats* for this rank. In a short one the last are empty.
+        self._seats = len(self._own(self._width))
+        with_holes = {self._cells.index(it) // self._width for it in table.holes if it in self._cells}
+        empty: list[int] = []
+        for batch in sorted(it for it in {0, self.batches - 1, *with_holes} if 0 <= it < self.batches):
+            if (size := self._size(batch)) < ranks.local_ranks:
+                raise Error(
+                    f"this machine has {ranks.local_ranks} ranks, but only {size} samples in the global "
+                    f"batch at step {table.steps[start + batch * batches.steps]}, so a rank would have none. "
+                    'To fix it, use a larger global_batch or fewer ranks; or tail="drop" or "pad", if that '
+                    "batch is the epoch's last"
+                )
+            empty += range(batch * self._seats + len(self._own(size)), (batch + 1) * self._seats)
+        self._empty_seats = Gaps(empty)
+        last = self._positions(max(self.batches - 1, 0))
+        self._read_again = last[: self._size(self.batches - 1) - len(last)] if self.batches else range(0)
+
+    def __len__(self) -> int:
+        return self._start + self.samples_before(self.batches)
+
+    def samples_before(self, batch: int) -> int:
+        """Of this rank."""
+        return self._empty_seats.others_before(batch * self._seats)
+
+    def position(self, index: int) -> int:
+        batch, seat = divmod(self._empty_seats.other(index - self._start), self._seats)
+        positions = self._positions(batch)
+        return positions[self._own(self._width)[seat] % len(positions)]
+
+    def dropped(self) -> range:
+        return self._positions(self.batches)[self._ranks.local_rank :: self._ranks.local_ranks]
+
+    def repeated(self) -> list[int]:
+        if not self._read_again:
+            return []
+        last = self._positions(self.batches - 1)
+        return [last[it % len(last)] for it in self._own(self._size(self.batches - 1)) if it >= len(last)]
 
     def is_read_once(self, position: int) -> bool:
         return position not in self._read_again
 
-    def never_read_from(self, start: int) -> list[int]:
-        skipped = self._own[: start - self._first_index].tolist()
-        return [*filter(self.is_read_once, skipped), *self._unread.tolist()]
+    def never_read_from(self, _start: int) -> list[int]:
+        return [*self._own(self._table.position(self._cells.start)), *self.dropped()]
 
+    def _own(self, samples: int) -> range:
+        return range(self._ranks.local_rank, samples, self._ranks.local_ranks)
 
-def equal_shares(table: StepTable, ranks: Ranks, tail: Tail) -> ListedPositions:
-    """For a plain DataLoader under "drop" or "pad", whose batches have no room for a hole.
+    def _positions(self, batch: int) -> range:
+        """Of the machine's samples in a batch."""
+        cells = self._cells[batch * self._width :][: self._width]
+        return range(self._table.position(cells.start), self._table.position(cells.stop))
 
-    Each reader fills its holes with samples of its own, so the steps do not depend on the membership.
-    """
-    cells = _cells(table)
-    samples = int(np.count_nonzero(cells != HOLE))
-    reads = (_shortened(cells, table) if tail == "drop" else _padded(cells)).ravel()
-    reads = np.resize(reads, in_parts(len(reads), ranks.local_ranks, tail) * ranks.local_ranks)
-    return ListedPositions(reads, np.arange(len(reads)) % ranks.local_ranks, samples, ranks)
-
-
-@dataclass(frozen=True)
-class GlobalBatches:
-    """Batches of so many steps each. A machine's ranks take turns through its samples of a batch."""
-
-    steps: int
-    tail: Tail
-
-    def positions(self, table: StepTable, ranks: Ranks, start: int) -> ListedPositions:
-        """Those of the batches that follow the slice's first `start` steps."""
-        cells = _cells(table)
-        rest, count = cells[start:], in_parts(len(cells[start:]), self.steps, self.tail)
-        whole = len(rest) - len(rest) % self.steps
-        filling = rest[whole:] if self.tail == "pad" else np.array([HOLE])
-        filling = np.resize(filling, (max(count * self.steps - len(rest), 0), cells.shape[1]))
-        batches = np.concatenate([rest, filling])[: count * self.steps]
-        batches = batches.reshape(count, self.steps * cells.shape[1])
-        is_sample = batches != HOLE
-        sizes = is_sample.sum(axis=1)
-        if count and sizes.min() < ranks.local_ranks:
-            raise Error(
-                f"this machine has {ranks.local_ranks} ranks, but only {sizes.min()} samples in the global "
-                f"batch at step {table.steps[start + int(sizes.argmin()) * self.steps]}, so a rank would "
-                'have none. To fix it, use a larger global_batch or fewer ranks; or tail="drop" or "pad", if '
-                "that batch is the epoch's last"
-            )
-        local_ranks = (is_sample.cumsum(axis=1)[is_sample] - 1) % ranks.local_ranks
-        samples = int(np.count_nonzero(cells != HOLE))
-        own = ListedPositions(batches[is_sample], local_ranks, samples, ranks, first_index=start)
-        own.trained_before = int(np.count_nonzero(cells[:start] != HOLE))
-        own.batch_ends = (-((ranks.local_rank - sizes) // ranks.local_ranks)).cumsum().tolist()
-        return own
+    def _size(self, batch: int) -> int:
+        """With the padding, which repeats the batch's own steps."""
+        positions, cells = self._positions(batch), self._cells[batch * self._width :][: self._width]
+        if not self._pads:
+            return len(positions)
+        times, more = divmod(self._width, len(cells))
+        return times * len(positions) + self._table.position(cells[more]) - positions.start
 
 
 def in_parts(total: int, size: int, tail: Tail) -> int:
@@ -107,31 +141,22 @@ def in_parts(total: int, size: int, tail: Tail) -> int:
     return total // size if tail == "drop" else -(-total // size)
 
 
-def _cells(table: StepTable) -> Numbers:
-    """For each step of the slice and each of its readers, the sample's position or `HOLE`."""
-    width = len(table.readers)
-    is_sample = np.ones(table.steps.stop * width, bool)
-    is_sample[np.asarray(table.holes, np.int64)] = False
-    is_sample = is_sample[table.steps.start * width :]
-    return np.where(is_sample, is_sample.cumsum() - 1, HOLE).reshape(len(table.steps), width)
+def _last_samples(table: StepTable) -> Iterator[tuple[int, int]]:
+    """Each hole, with the cell of its reader's last sample that fills no earlier one."""
+    width, end, taken = len(table.readers), table.cells.stop, set(table.holes)
+    last = list(range(end - width, end))
+    for hole in table.holes[: bisect_left(table.holes, end - table.most_holes * width)]:
+        while last[hole % width] in taken:
+            last[hole % width] -= width
+        taken.add(last[hole % width])
+        yield hole, last[hole % width]
 
 
-def _shortened(cells: Numbers, table: StepTable) -> Numbers:
-    """Ends the epoch so early that every reader can fill its holes with its last samples."""
-    steps, holes = max(len(cells) - table.most_holes, 0), np.asarray(table.holes, np.int64)
-    width = cells.shape[1]
-    filled_before = np.bincount(holes[holes < table.steps.start * width] % width, minlength=width)
-    for column, used in zip(cells.T, filled_before, strict=True):
-        gaps, spare = np.flatnonzero(column[:steps] == HOLE), column[steps:][::-1]
-        column[gaps] = spare[spare != HOLE][used : used + len(gaps)]
-    return cells[:steps]
-
-
-def _padded(cells: Numbers) -> Numbers:
-    """Fills each hole with its reader's next sample, or else its last, or else the slice's first."""
-    if cells.size and cells.max() == HOLE:
-        raise Error('this machine has no sample to pad its steps with; use tail="drop" or "uneven"')
-    for column in cells.T:
-        gaps, others = np.flatnonzero(column == HOLE), np.flatnonzero(column != HOLE)
-        column[gaps] = column[others.take(others.searchsorted(gaps), mode="clip")] if len(others) else 0
-    return cells
+def _next_samples(table: StepTable) -> Iterator[tuple[int, int]]:
+    """Each hole, with the cell of its reader's next sample, or else its last, or else the slice's first."""
+    width, cells, holes = len(table.readers), table.cells, set(table.holes)
+    for hole in table.holes[bisect_left(table.holes, cells.start) :]:
+        others = chain(range(hole, cells.stop, width), range(hole, cells.start - 1, -width), cells)
+        if (filler := next((it for it in others if it not in holes), None)) is None:
+            raise Error('this machine has no sample to pad its steps with; use tail="drop" or "uneven"')
+        yield hole, filler

@@ -19,7 +19,7 @@ from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._batch_sampler import GlobalBatchSampler
-from reshuffle.torch._by_steps import GlobalBatches, ListedPositions, equal_shares
+from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
@@ -32,6 +32,7 @@ from reshuffle.torch._state import Division
 
 T = TypeVar("T")
 A = TypeVar("A")
+Positions = RankPositions | EqualShare | BatchShare
 
 log = logging.getLogger("reshuffle")
 
@@ -112,7 +113,7 @@ class Dataset(WorkerDataset[T]):
         self._slice: Slice | None = None
         self._batches: GlobalBatches | None = None
         # In a job with readers: the positions last worked out, and what they depend on.
-        self._listed: tuple[object, ListedPositions] | None = None
+        self._listed: tuple[object, BatchShare | EqualShare] | None = None
         self._checked_for: object = None
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
@@ -360,11 +361,12 @@ class Dataset(WorkerDataset[T]):
         if not consumed:
             is_known = consumed == 0 or self._is_unread(self.part, start)
             return _state.saved(division, start, 0 if is_known else None, steps)
-        ends = [0, *self._batch_ends()]
-        self._checks.check_resumable(consumed, ends[-1], self._generation)
-        if consumed >= ends[-1]:
+        own = self._batch_share()
+        self._checks.check_resumable(consumed, len(own) - start, self._generation)
+        if consumed >= len(own) - start:
             return _state.saved(division, start, steps, steps)
-        if ends[batches := bisect_left(ends, consumed)] != consumed:
+        batches = bisect_left(range(own.batches), consumed, key=own.samples_before)
+        if own.samples_before(batches) != consumed:
             raise ValueError(
                 f"none of this rank's batches ends after {consumed} samples. They differ in size, so add up "
                 "their lengths, or let an EpochLoader count"
@@ -511,27 +513,27 @@ class Dataset(WorkerDataset[T]):
             self._slice = Slice.reopen(self._socket, cursor.lease)
         return self._slice, cursor.start
 
-    def _batch_ends(self) -> list[int]:
+    def _batch_share(self) -> BatchShare:
         own = self._positions(*self._current())
-        assert isinstance(own, ListedPositions)
-        return own.batch_ends
+        assert isinstance(own, BatchShare)
+        return own
 
-    def _positions_to_read(self, part: Slice, start: int) -> RankPositions | ListedPositions:
+    def _positions_to_read(self, part: Slice, start: int) -> Positions:
         """Checks only now, since a batch sampler may be made after `set_epoch`."""
         if part._table and not self._batches and self._checked_for != (ranks := (part.lease, self._ranks)):
             self._ranks.check_divide(self._tail, part._table.job_readers, len(part.members))
             self._checked_for = ranks
         return self._positions(part, start)
 
-    def _positions(self, part: Slice, start: int) -> RankPositions | ListedPositions:
+    def _positions(self, part: Slice, start: int) -> Positions:
         ranks, length, batches = self._ranks, None, self._batches
         if (table := part._table) and (batches or self._tail != "uneven"):
             inputs, listed = (part.lease, start, ranks, batches), self._listed
             if listed is None or listed[0] != inputs:
                 own = (
-                    batches.positions(table, ranks, start)
+                    BatchShare(table, ranks, batches, start)
                     if batches
-                    else equal_shares(table, ranks, self._tail)
+                    else EqualShare(table, ranks, self._tail)
                 )
                 listed = self._listed = inputs, own
             return listed[1]

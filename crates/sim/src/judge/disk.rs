@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use reshuffle_plan::{JobId, SampleId};
+use reshuffle_plan::{JobId, RecordId, SampleId};
 use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
 use reshuffle_wire::control::{GoalId, WorkerReport};
 use reshuffle_wire::record::JobHolder;
@@ -153,6 +153,11 @@ impl DiskWatch {
         self.recover(&self.disk.snapshot())
     }
 
+    /// The same with the XORs, sorted.
+    pub fn durable_records(&self) -> Vec<RecordId> {
+        self.intact_records(&self.disk.snapshot()).into_iter().collect()
+    }
+
     /// For a slice that is acknowledged: only flips since the last release are an excuse.
     pub fn check_read_back(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
         self.check_durable_but_for(&self.recent_damage, samples, claim)
@@ -212,8 +217,12 @@ impl DiskWatch {
 
     /// The samples that are intact.
     fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
+        self.intact_records(contents).into_iter().filter_map(RecordId::sample).collect()
+    }
+
+    fn intact_records(&self, contents: &Snapshot) -> BTreeSet<RecordId> {
         let store = BlockingStore::open(Box::new(disk_with(contents)), self.job, &self.name, 1);
-        store.expect("a healthy disk opens").samples().filter_map(|(record, _)| record.sample()).collect()
+        store.expect("a healthy disk opens").samples().map(|(record, _)| record).collect()
     }
 
     /// The samples that have a record, whatever their bytes.
