@@ -195,7 +195,7 @@ def go_on_elastically(states, steps, rank, socket):
     return results
 
 
-@pytest.mark.parametrize("job", [(), ("--readers", 7)], ids=["no readers", "readers"])
+@pytest.mark.parametrize("job", [(), ("--readers", 8)], ids=["no readers", "readers"])
 def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus, job):
     cluster, states, used = up(2, *job), [None, None], [Counter(), Counter()]
     for change, workers, steps in [

@@ -202,13 +202,13 @@ class Trainer(transformers.Trainer):
         if self._steps:
             given, train_dataloader = train_dataloader, self._steps.begin_epoch(epoch, train_dataloader)
             if self._steps.loader.dataset.part._table and has_length(given):
-                self._follow_length(len(given), options)
+                self._follow_length(epoch, len(given), options)
         return super()._run_epoch(model, epoch, train_dataloader, *args, **options)  # type: ignore[no-untyped-call]
 
-    def _follow_length(self, batches: int, options: dict[str, Any]) -> None:
+    def _follow_length(self, epoch: int, batches: int, options: dict[str, Any]) -> None:
         """The stock Trainer asks for the length once, but epochs of a job with readers may differ."""
         steps = math.ceil(batches / self.args.gradient_accumulation_steps)
-        if self.args.max_steps <= 0:
+        if self.args.max_steps <= 0 and not (self._resumed and epoch == self._start[0]):
             self.state.max_steps += steps - options["num_update_steps_per_epoch"]
         options.update(steps_in_epoch=batches, num_update_steps_per_epoch=steps)
 
@@ -312,6 +312,12 @@ class Trainer(transformers.Trainer):
         return len(dataloader) * total_batch_size
 
     def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
+        epochs, *others = self._initial_values(args, dataloader)
+        # Epochs of a job with readers may be shorter than the Trainer thinks, and must last for `max_steps`.
+        may_run_out = args.max_steps > 0 and self._steps and self._steps.loader.dataset._await_job().readers
+        return 2 * epochs - self._start[0] if may_run_out else epochs, *others
+
+    def _initial_values(self, args: Any, dataloader: Any) -> Any:
         """On a resume, counts the steps that remain from the loader's position.
 
         The stock Trainer finds its position from the steps taken, which holds only while the number of
