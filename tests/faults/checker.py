@@ -143,6 +143,8 @@ class Checker:
         self.readers = self.job and self.job.get("readers")
         self.corpus, self.split = _hold_out(corpus, self.job and self.job.get("validation"))
         self.reference = None if reference is None else Checker(reference, self.corpus)
+        if self.reference:
+            self.reference.readers = self.readers
         self.validation_parts = defaultdict(dict)
         for line in self.lines["validated"]:
             self.validation_parts[tuple(line["members"])].setdefault(line["worker"], line["keys"])
