@@ -23,6 +23,8 @@ pub struct MemoryCorpus {
     contents: Vec<Vec<u8>>,
     /// The others are the validation split.
     training_samples: u32,
+    /// How many of the training samples each source has.
+    sources: Vec<u64>,
     /// Every read whose number is a multiple of this fails for now; none does while it is 0.
     fail_every: AtomicU64,
     reads: AtomicU64,
@@ -54,6 +56,19 @@ impl MemoryCorpus {
         Self::of(self.training_samples * factor as u32, sizes.collect(), u32::MAX)
     }
 
+    /// The same sizes, dealt to so many sources in turn.
+    pub fn in_sources(&self, count: u64) -> Self {
+        let (training, split) = self.labels.split_at(self.training_samples as usize);
+        let source = |first: u64| training[first as usize..].iter().step_by(count as usize);
+        let sizes = (0..count).flat_map(source).chain(split).map(|label| label.size).collect();
+        let sources = (0..count).map(|first| source(first).len() as u64).collect();
+        Self { sources, ..Self::of(self.training_samples, sizes, u32::MAX) }
+    }
+
+    pub fn sources(&self) -> &[u64] {
+        &self.sources
+    }
+
     fn of(training_samples: u32, sizes: Vec<u64>, variants: u32) -> Self {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
@@ -65,13 +80,18 @@ impl MemoryCorpus {
         };
         let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
         let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
-        Self { labels, contents, training_samples, fail_every: 0.into(), reads: 0.into() }
+        let sources = vec![training_samples.into()];
+        Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
     }
 
     pub fn sizes(&self) -> SizeProfile {
         let profile = |labels: &[Label]| SizeProfile::of(labels.len() as u64, |it| labels[it as usize].size);
-        let (training, split) = self.labels.split_at(self.training_samples as usize);
-        profile(training).with_validation(profile(split))
+        let (mut training, split) = self.labels.split_at(self.training_samples as usize);
+        if self.sources.len() == 1 {
+            return profile(training).with_validation(profile(split));
+        }
+        let next = |&samples: &u64| training.split_off(..samples as usize).map(profile);
+        SizeProfile::joined(&Vec::from_iter(self.sources.iter().filter_map(next))).with_validation(profile(split))
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {

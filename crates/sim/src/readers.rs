@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::SchemeKind;
+use reshuffle_plan::{SchemeKind, grid::{GridSpec, Source, Weight}};
 use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
 
 use crate::{
@@ -18,12 +18,18 @@ use crate::{
 /// This seed plus any lower one is that job with readers.
 pub const FIRST_READERS_SEED: u64 = 100_000_000_000;
 
+/// From here on the corpus is also a mixture of weighted sources.
+pub const FIRST_MIXTURE_SEED: u64 = 2 * FIRST_READERS_SEED;
+/// From here on epochs come in rounds, and a third of the corpora are mixtures.
+pub const FIRST_ROUNDS_SEED: u64 = 3 * FIRST_READERS_SEED;
+
 /// No corpus is enlarged beyond these.
 const MOST_SAMPLES: u64 = 1000;
 const MOST_BYTES: u64 = 1 << 20;
 
 impl Scenario {
-    pub fn add_readers(&mut self, random: &mut Random) {
+    pub fn add_readers(&mut self, seed: u64) {
+        let random = &mut Random::new(seed, "readers");
         let workers = self.workers.len() as u64;
         let readers = workers + random.pick(&[0, 0, 1, 2, workers]);
         // The shapes that store XORs have 26 rows or more.
@@ -45,12 +51,45 @@ impl Scenario {
         if self.faults.contains(&Fault::FlipBytes) || self.faults.contains(&Fault::OlderDisk) {
             self.faults.push(Fault::WrongXors);
         }
+        if seed >= FIRST_MIXTURE_SEED && (seed < FIRST_ROUNDS_SEED || random.one_in(3)) {
+            self.mix(random);
+        }
+        if seed >= FIRST_ROUNDS_SEED {
+            self.grid().rounds = random.pick(&[2, 3, 4, 8]);
+            self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
+        }
     }
 
-    /// Disks and links grow with the corpus, so that the job takes as long as it did.
+    fn grid(&mut self) -> &mut GridSpec {
+        self.spec.grid.as_mut().expect("the job has readers")
+    }
+
+    fn mix(&mut self, random: &mut Random) {
+        self.corpus = Arc::new(self.corpus.in_sources(random.within(1..4).min(self.spec.sizes.samples())));
+        self.spec.sizes = self.corpus.sizes();
+        let source = |(number, &samples): (usize, &u64)| Source {
+            name: format!("source{number}"),
+            samples,
+            weight: random.pick(&["0.3", "0.5", "1", "1.5", "2", "2.5"]).parse().expect("that is a weight"),
+            added_at: None,
+        };
+        self.grid().sources = self.corpus.sources().iter().enumerate().map(source).collect();
+        // Every epoch needs a row.
+        if !self.spec.is_valid() {
+            self.grid().sources[0].weight = Weight::ONE;
+        }
+        let factor = self.spec.epoch_bytes().div_ceil(self.spec.sizes.bytes().max(1));
+        self.scale_disks_and_links(factor.max(1));
+    }
+
     fn enlarge(&mut self, factor: u64) {
         self.corpus = Arc::new(self.corpus.enlarged(factor as usize));
         self.spec.sizes = self.corpus.sizes();
+        self.scale_disks_and_links(factor);
+    }
+
+    /// They grow with an epoch's bytes, so that the job takes as long as it did.
+    fn scale_disks_and_links(&mut self, factor: u64) {
         let disks = self.workers.iter_mut().map(|worker| &mut worker.disk_bytes);
         let between_peers = self.link.peers.as_mut().map(|peers| &mut peers.bits_per_second);
         for amount in disks.chain(between_peers).chain([&mut self.link.bits_per_second]).flatten() {

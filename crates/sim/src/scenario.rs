@@ -135,7 +135,7 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let (mut scenario, random) = (Self::draw_job(seed % FIRST_READERS_SEED), &mut Random::new(seed, "masters"));
         if seed >= FIRST_READERS_SEED {
-            scenario.add_readers(&mut Random::new(seed, "readers"));
+            scenario.add_readers(seed);
         }
         // A node that lists several masters must be given a name.
         scenario.job =

@@ -145,7 +145,9 @@ impl LinkWatch {
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);
         let last = self.last.replace(release.clone());
-        if !self.is_faultless {
+        // Rounds and weights have no fixed figures.
+        let is_one_pass = slices.spec.grid.as_ref().is_none_or(|it| it.rounds == 1 && it.sources.is_empty());
+        if !(self.is_faultless && is_one_pass) {
             return Ok(());
         }
         let Some(last) = last else {

@@ -200,7 +200,8 @@ impl MasterWatch {
                 proposal.payload.release
             ));
         };
-        let release = (release, proposal.payload.is_early);
+        // With rounds every release is early, but its first round must have been acknowledged.
+        let release = (release, proposal.payload.is_early && proposal.payload.spec.rounds() == 1);
         ensure!(
             self.due.get(&master).is_some_and(|due| due.contains(&release)),
             "barrier: not every member has asked for {release:?}, and acknowledged its slice or asked to start early"

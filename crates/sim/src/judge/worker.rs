@@ -46,6 +46,8 @@ pub struct WorkerWatch {
     fault_mix: FaultMix,
     /// Its samples have one size, and nothing harms its disk.
     has_room_for_its_records: bool,
+    /// Its slices then arrive while they are read, as after an early start.
+    has_rounds: bool,
     pub disk: DiskWatch,
     lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
@@ -83,7 +85,6 @@ struct Knowledge {
     handed_over: Option<Release>,
     /// The release of the answer that is being checked, and its samples.
     served: (Option<Release>, Rc<[SampleId]>),
-    readable: Rc<[SampleId]>,
     readable_bytes: u64,
     /// The size of the slice that was readable before that.
     earlier_bytes: u64,
@@ -123,6 +124,7 @@ impl WorkerWatch {
             fault_mix: scenario.fault_mix,
             has_room_for_its_records: scenario.fault_mix != FaultMix::Random
  && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
+            has_rounds: scenario.spec.rounds() > 1,
             disk,
             lease_file: folder.lease.clone(),
             leases,
@@ -172,13 +174,12 @@ impl WorkerWatch {
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
         if let Some(release) = release {
-            let slice = slices.of(&release.portion(), &release.members, &self.name)?;
-            let earlier = mem::replace(&mut known.readable, slice);
-            known.readable_bytes = slices.corpus.bytes_of(&*known.readable);
+            let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
+            let earlier_bytes = mem::replace(&mut known.readable_bytes, bytes);
             let last = known.release.replace(release.clone());
             is_new_release = last.as_ref() != Some(&release);
             if is_new_release {
-                known.earlier_bytes = slices.corpus.bytes_of(&*earlier);
+                known.earlier_bytes = earlier_bytes;
                 let follows =
                     |held: &Release| held.serial < release.serial && release.members.contains(&self.name);
                 let held = known.held_over.take().or(last.map(|last| (last, known.earlier_bytes)));
@@ -210,22 +211,27 @@ impl WorkerWatch {
             Some(_) => spare * slices.unit_bytes(roster, &self.name) + 1e-3,
             None => spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count()),
         };
-        let budget = |slice_bytes| {
-            self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
+        let two_rounds_bytes = 2.0 * slices.unit_bytes(roster, &self.name) / f64::from(slices.spec.rounds());
+        let budget = |in_hand_bytes: u64| {
+            let bytes = match self.has_rounds {
+                true => in_hand_bytes.max((two_rounds_bytes + spare_bytes) as u64),
+                false => in_hand_bytes + spare_bytes as u64,
+            };
+            self.setup.disk_bytes.unwrap_or(bytes + known.validation_bytes)
         };
         let held_bytes = known.held_over.as_ref().map_or(0, |&(_, bytes)| bytes);
         let readable_bytes = known.readable_bytes.max(held_bytes);
-        if let Some(coming) = &known.coming_portion {
-            known.coming = slices.of(coming, roster, &self.name)?;
-            known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
-            let resumes_again = coming.checkpoint.is_some()
+        if let Some((coming, to_reach)) = known.coming_portion.as_ref().zip(goal) {
+            known.coming = slices.acknowledged(coming, to_reach, roster, &self.name)?;
+            known.coming_bytes = slices.bytes_in_hand(coming, roster, &self.name)?;
+            let resumes_again = coming.checkpoint.is_some() && !self.has_rounds
                 && known
                     .release
                     .iter()
                     .chain(known.held_over.iter().map(|it| &it.0))
                     .any(|it| it.checkpoint.is_some());
             let least_bytes =
-                if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
+                if resumes_again { slices.spec.epoch_bytes() / u64::from(roster.count()) } else { 0 };
             // In an exchange that goes on after its release, the outgoing slice is still the one before.
             let is_passing_on = goal.is_some_and(|it| {
                 it.stream == Stream::Exchange && it.early_start == Some(EarlyStart::Released)
@@ -453,8 +459,8 @@ impl WorkerWatch {
         if has_left || (known.knows_its_readers && !is_later) || Some(&release) == known.release.as_ref() {
             return Ok(());
         }
-        let samples = slices.of(&release.portion(), &release.members, &self.name)?;
-        known.held_over = Some((release, slices.corpus.bytes_of(&*samples)));
+        let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
+        known.held_over = Some((release, bytes));
         self.set_budget(true, slices)
     }
 
@@ -606,7 +612,7 @@ impl WorkerWatch {
     }
 
     fn may_have_started_early(&self) -> bool {
-        self.setup.early_ranks > 0
+        self.setup.early_ranks > 0 || self.has_rounds
     }
 
     /// Otherwise no worker restarts, no disk fails and no trainer goes back.
@@ -617,6 +623,7 @@ impl WorkerWatch {
     /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
     fn may_leave_out(&self, position: usize, request: &Request) -> bool {
         match self.may_lose_samples() {
+            _ if self.has_rounds => true,
             true => may_lack_samples(request) || self.was_discarded(position),
             false => may_lack_samples(request) && self.may_have_started_early(),
         }
@@ -663,7 +670,7 @@ impl WorkerWatch {
             // A restarted worker lists its slice at once. Only when a trainer asks again must it have looked.
             Some(_) if !is_second_try && self.disk.was_damaged_at_the_start(sample) => Ok(()),
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
-            None if may_lack_samples(request) => Ok(()),
+            None if may_lack_samples(request) || self.has_rounds && !is_second_try => Ok(()),
             None if !is_second_try && self.was_discarded(position) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
