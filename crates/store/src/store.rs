@@ -38,6 +38,8 @@ pub struct Store {
     pub(crate) runs: Runs,
     pub(crate) writeback: Writeback,
     pub(crate) held: Holdings,
+    /// How many will be held, as of the last [`Self::expect`].
+    pub(crate) expected_samples: usize,
     pub(crate) drafts: BTreeMap<RecordId, Draft>,
     /// What has been placed since the last write was handed out.
     pub(crate) batch: WriteTask,
@@ -178,6 +180,12 @@ impl Store {
         self.is_syncing
     }
 
+    /// So many more samples will come. Memory is made ready for them, and the index keeps the holes that they will fill.
+    pub fn expect(&mut self, more_samples: usize) {
+        self.held.expect(more_samples);
+        self.expected_samples = self.held.len() + more_samples;
+    }
+
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
@@ -196,14 +204,14 @@ impl Store {
     }
 
     /// For the draft of an XOR, before each [`Self::put_part`]. It is held under the hash that these add up to.
-    pub fn add_part_hash(&mut self, record: RecordId, hash: PartHash) {
+    pub fn add_part_hash(&mut self, record: RecordId, hash: PartHash, round: Round) {
         if let Some(draft) = self.drafts.get_mut(&record) {
-            draft.hash.add(hash);
+            draft.add_hash(hash, round);
         }
     }
 
     /// Adds part of a draft to the next write. Parts may come in any order and more than once. With the last
-    /// the sample is held, but it is unverified until it has been checked.
+    /// the sample is held. Unless their hashes add up to its own, it is unverified until it has been checked.
     pub fn put_part(&mut self, label: &RecordLabel, offset: u64, bytes: Bytes) -> Result<(), Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         let end = offset.saturating_add(bytes.len() as u64);
@@ -213,9 +221,9 @@ impl Store {
         let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
         self.add_chunk(extents.clone(), offset, bytes);
         if is_whole {
-            let made_hash = self.drafts.remove(&label.record).and_then(|draft| draft.hash.whole(label.size));
-            let label = RecordLabel { hash: made_hash.unwrap_or(label.hash), ..label.clone() };
-            self.hold(label, extents, Cohort::OF_ONE, None)?;
+            let (label, verified_in) =
+                self.drafts.remove(&label.record).expect("it was just filled").finish();
+            self.hold(label, extents, Cohort::OF_ONE, verified_in)?;
         }
         Ok(())
     }
@@ -241,8 +249,8 @@ impl Store {
                 freed.extend(draft.extents);
             }
         }
+        self.space.free_each(freed);
         self.index.free_all(&slots);
-        self.space.free_all(&freed);
     }
 
     /// Absent if nothing has been placed since the last write.
@@ -367,7 +375,9 @@ impl Store {
 
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
-        self.remove_all(&[label.record]);
+        if self.held.peek(label.record).is_some() || self.drafts.contains_key(&label.record) {
+            self.remove_all(&[label.record]);
+        }
         if label.size > self.capacity_bytes() - self.used_bytes() {
             return Err(Rejected::NoRoom);
         }

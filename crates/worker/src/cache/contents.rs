@@ -115,7 +115,7 @@ impl Contents {
     }
 
     /// Puts what is still wanted of a block into the store's next write, evicting lesser samples if need be.
-    /// Returns the samples whose last stripe this was.
+    /// Returns the samples whose last stripe this was, if they have yet to pass their hash.
     pub fn place(&mut self, mut block: DecodedBlock, round: Round) -> Vec<RecordId> {
         self.spoilt_blocks += u64::from(block.is_spoilt());
         block.pieces.retain(|piece| self.wants(piece.label().record) && !self.is_leftover(piece));
@@ -137,7 +137,7 @@ impl Contents {
                 self.plan.stop_awaiting(record);
             } else if block.is_stripe && !self.is_draft(record) {
                 self.plan.stop_awaiting(record);
-                completed.push(record);
+                completed.extend(self.store.verified_in(record).is_none().then_some(record));
             }
         }
         self.changes += 1;
@@ -166,7 +166,7 @@ impl Contents {
                     }
                     self.plan.join_cohort(label.record);
                 }
-                self.store.add_part_hash(label.record, hash);
+                self.store.add_part_hash(label.record, hash, round);
                 self.store.put_part(&label, offset, bytes).is_ok()
             }
             Piece::Undecodable(_) | Piece::WrongHash(_) => false,
