@@ -129,8 +129,11 @@ impl UnicastTransport {
         };
         self.links.counters.tally().overflows +=
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
-        self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
-        burst.frames.len() as u64
+        // A source that is repeated has samples with several receivers, and each copy crosses the link.
+        for _ in &burst.to {
+            self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
+        }
+        (burst.to.len() * burst.frames.len()) as u64
     }
 }
 
