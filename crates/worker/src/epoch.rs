@@ -294,6 +294,11 @@ impl EpochState {
         Some(ArrivingSlice { samples, begun: self.first_later_position.unwrap_or(samples.len()) })
     }
 
+    /// The same, while a stream in reading order brings that slice.
+    pub fn arriving_steps(&self) -> Option<&reshuffle_plan::grid::StepTable> {
+        self.released_steps().filter(|it| self.is_filling() && it.steps.start == 0 && self.spec.rounds() == 1)
+    }
+
     fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }

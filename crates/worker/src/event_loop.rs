@@ -388,7 +388,7 @@ impl Worker {
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
         if state.is_in_effect() && state.is_filling() {
-            self.receiver.fill_gaps(now, released, cache, out);
+            self.receiver.fill_gaps(now, released, state.arriving_steps(), cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());

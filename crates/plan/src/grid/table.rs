@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Grid, Reader, Step};
-use crate::{Epoch, SampleId};
+use crate::{Epoch, ReadingOrder, SampleId, search::first_where};
 
 /// Says which step and reader each position of a slice has. The slice is the table line by line, without its holes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,28 @@ impl StepTable {
             cells as usize - self.holes.partition_point(|&hole| hole < cells)
         };
         samples_before(step.clamp(self.steps.start, self.steps.end)) - samples_before(self.steps.start)
+    }
+}
+
+impl StepTable {
+    /// What these segments of a stream in reading order carry of a whole slice. They are cut with the holes counted in.
+    pub fn positions(&self, segments: Range<u32>) -> Range<usize> {
+        let position = |cell: usize| cell - self.holes.partition_point(|&hole| hole < cell as u64);
+        let cells = ReadingOrder::positions(segments, self.cells());
+        position(cells.start)..position(cells.end)
+    }
+
+    /// The segment that carries this position. Absent if the slice has no such position.
+    pub fn segment(&self, position: usize) -> Option<u32> {
+        let is_later = |hole: u32| self.holes[hole as usize] - u64::from(hole) > position as u64;
+        ReadingOrder::segment(
+            position + first_where(0..self.holes.len() as u32, is_later) as usize,
+            self.cells(),
+        )
+    }
+
+    fn cells(&self) -> usize {
+        self.steps.end as usize * self.readers.len()
     }
 }
 

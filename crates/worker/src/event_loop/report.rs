@@ -107,10 +107,12 @@ impl Worker {
             set_back: cache.plan().was_set_back(),
             awaits_room: self.receiver.awaits_room(cache),
             is_cramped: self.receiver.is_cramped(cache),
-            awaited_segment: self
-                .trainers
-                .awaited_position(state, cache)
-                .and_then(|position| ReadingOrder::segment(position as usize, slice_samples as usize)),
+            awaited_segment: self.trainers.awaited_position(state, cache).and_then(|position| {
+                match state.arriving_steps() {
+                    Some(steps) => steps.segment(position as usize),
+                    None => ReadingOrder::segment(position as usize, slice_samples as usize),
+                }
+            }),
         })
     }
 

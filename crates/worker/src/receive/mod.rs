@@ -21,7 +21,7 @@ mod upstream;
 use std::ops::Range;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{ReadingOrder, SampleId};
+use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
 use reshuffle_wire::relay::ToRelay;
 
 use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
@@ -82,9 +82,20 @@ impl Receiver {
 
     /// Has what the stream passed over fetched now, so that a trainer need not wait for its end.
     /// `slice` is in training order, and the cache must follow the plan that fills it.
-    pub fn fill_gaps(&mut self, now: Time, slice: &[SampleId], cache: &mut SampleCache, out: &mut Outbox) {
+    pub fn fill_gaps(
+        &mut self,
+        now: Time,
+        slice: &[SampleId],
+        steps: Option<&StepTable>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
         for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
-            for &sample in &slice[ReadingOrder::positions(segments, slice.len())] {
+            let positions = match steps {
+                Some(steps) => steps.positions(segments),
+                None => ReadingOrder::positions(segments, slice.len()),
+            };
+            for &sample in &slice[positions] {
                 cache.stop_awaiting(sample);
             }
         }
