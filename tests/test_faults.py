@@ -48,6 +48,12 @@ def assert_no_breach_without_relays(tmp_path, flags):
     assert len({members for _, members in checker.releases}) > 1
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("part", ["random_faults", "elastic_resumes", "blackout_at_an_acknowledgement"])
+def test_the_promises_hold_with_readers_and_stored_xors(tmp_path, part):
+    assert run.PARTS[part](run.parse(["--seed", "1", "--readers", "12"]), tmp_path).breaches() == []
+
+
 def test_the_promises_hold_under_every_fault_from_an_early_start(tmp_path):
     assert run.random_faults(run.parse(["--seed", "6", "--early-start"]), tmp_path).breaches() == []
 

@@ -572,7 +572,11 @@ class Checker:
         fullest = max(sum(self.corpus.get(key, [0])[0] for key in r.slices[worker]) for r in around)
         part = self.validation_parts.get(around[0].members, {}).get(worker, self.split)
         part_bytes = sum(self.split.get(key, [0])[0] for key in part)
-        return fullest + part_bytes + self.job["spare"] * corpus_bytes / self._slices_in_corpus(len(around[0].members))
+        return (
+            fullest
+            + part_bytes
+            + self.job["spare"] * corpus_bytes / self._slices_in_corpus(len(around[0].members))
+        )
 
     def summary(self):
         whole = sum(len(release.slices) == len(release.members) for release in self.releases.values())

@@ -66,16 +66,16 @@ class ResumingLauncher:
         """Goes on from a checkpoint somewhere in these slices, all of which have been read since."""
         last, members = parts[0], sorted(self._job.members)
         if self._has_readers:
-            saved = point = {"from_step": self._rng.randint(last.steps[0] + 1, last.steps[len(last) // 2] + 1)}
+            saved = point = {
+                "from_step": self._rng.randint(last.steps[0] + 1, last.steps[len(last) // 2] + 1)
+            }
         else:
             trained = {part.worker: self._rng.randint(0, len(part) // 2) for part in parts}
             point = {"checkpoint": reshuffle.checkpoint(last.members, trained, after=last.checkpoint)}
             saved = {"checkpoint": last.checkpoint, "members": last.members, "trained": trained}
 
         def resume(trainer):
-            part = trainer.worker.epoch(
-                last.epoch, PATIENCE_S, members=members, **point, progress=False
-            )
+            part = trainer.worker.epoch(last.epoch, PATIENCE_S, members=members, **point, progress=False)
             hashes = [hashlib.sha256(sample).hexdigest()[:32] for sample in part]
             rest = {"epoch": part.epoch, "checkpoint": part.checkpoint, "members": part.members}
             trainer.record.write(

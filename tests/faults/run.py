@@ -141,7 +141,9 @@ PARTS = DRILLS | {part.__name__: part for part in (random_faults, elastic_resume
 def parse(argv=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scheme", choices=[*SCHEMES, "grid"], help="by default ring, or grid with readers")
-    parser.add_argument("--readers", type=int, help="8 or more. With over 13 the corpus has too few rows for XORs")
+    parser.add_argument(
+        "--readers", type=int, help="8 or more. With over 13 the corpus has too few rows for XORs"
+    )
     parser.add_argument("--seed", type=int, default=0, help="of the shuffle and of the schedule")
     parser.add_argument(
         "--only", nargs="+", choices=PARTS, default=list(PARTS), metavar="PART", help="%(choices)s"

@@ -72,7 +72,9 @@ class Trainer:
             began = time.time()
             sample = {"key": part.keys[position], "hash": digest(part[position])}
             self.record_event("early read", **release, **sample, position=position, of=len(part), began=began)
-        self.record_event("got", t=got_at, **release, asked=epoch, samples=part.corpus_samples, **listing(part))
+        self.record_event(
+            "got", t=got_at, **release, asked=epoch, samples=part.corpus_samples, **listing(part)
+        )
         return part
 
     def train(self, epoch, seconds=0.0, timeout=None):

@@ -16,7 +16,7 @@ use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
-    local::{Entry, Holding, LocalRank, Request, Response, SliceHeader},
+    local::{Entry, Holding, Lease, LocalRank, Request, Response, SliceHeader},
     message,
 };
 
@@ -38,6 +38,8 @@ pub struct TrainerConfig {
     pub worker: usize,
     pub rank: LocalRank,
     pub discards_as_read: bool,
+    /// With rounds it must discard each sample before it waits for the next, and all that it skips.
+    pub has_rounds: bool,
     pub starts_early: bool,
     /// About; it goes by the first membership.
     pub slice_samples: u32,
@@ -56,6 +58,8 @@ pub struct Trainer {
     holding: Option<Holding>,
     /// The worker may have restarted since it last heard of that.
     has_lost_touch: bool,
+    /// The slice of which it has discarded what it skips.
+    skipped_in: Option<Lease>,
     rest_until: Time,
     random: Random,
 }
@@ -81,6 +85,7 @@ impl Trainer {
             reading: None,
             holding: None,
             has_lost_touch: false,
+            skipped_in: None,
             rest_until: Time::ZERO,
             random,
         }
@@ -123,6 +128,10 @@ impl Trainer {
     fn read_some(&mut self, now: Time, mut reading: Reading, out: &mut Outbox) {
         let (lease, ranks) = (reading.header.lease, u32::from(self.config.rank.of));
         let mut positions = Vec::new();
+        if self.config.has_rounds && self.skipped_in.replace(lease) != Some(lease) {
+            let skipped = (0..reading.position).rev().skip(ranks as usize - 1).step_by(ranks as usize);
+            self.tell(&Request::Discard { lease, positions: skipped.rev().collect() }, out);
+        }
         for _ in 0..=reading.header.count / ranks / 2 {
             let Some(entry) = reading.entries.get(reading.position as usize) else { break };
             let Some(entry) = entry else {
@@ -144,6 +153,9 @@ impl Trainer {
                 return;
             }
             positions.push(reading.position);
+            if self.config.has_rounds {
+                self.tell(&Request::Discard { lease, positions: std::mem::take(&mut positions) }, out);
+            }
             (reading.position, reading.locates) = (reading.position + ranks, 0);
         }
         if self.config.discards_as_read {

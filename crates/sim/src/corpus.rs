@@ -91,7 +91,8 @@ impl MemoryCorpus {
             return profile(training).with_validation(profile(split));
         }
         let next = |&samples: &u64| training.split_off(..samples as usize).map(profile);
-        SizeProfile::joined(&Vec::from_iter(self.sources.iter().filter_map(next))).with_validation(profile(split))
+        SizeProfile::joined(&Vec::from_iter(self.sources.iter().filter_map(next)))
+            .with_validation(profile(split))
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {

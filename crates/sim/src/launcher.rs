@@ -123,8 +123,10 @@ impl Launcher {
         let last = self.release.as_ref().filter(|_| self.restless && random.one_in(odds))?;
         let saved_in = self.earlier.as_ref().filter(|_| random.one_in(4)).unwrap_or(last);
         if let Some(readers) = self.readers {
-            let checkpoint = Checkpoint::at_step(random.below((self.corpus_samples / readers) as usize + 3) as u32);
-            return Some(Portion { epoch: saved_in.epoch, checkpoint }).filter(|portion| *portion != last.portion());
+            let checkpoint =
+                Checkpoint::at_step(random.below((self.corpus_samples / readers) as usize + 3) as u32);
+            return Some(Portion { epoch: saved_in.epoch, checkpoint })
+                .filter(|portion| *portion != last.portion());
         }
         let most = (self.corpus_samples / saved_in.members.count()) as usize + 2;
         let counts = if random.one_in(4) { saved_in.members.count() } else { 1 };

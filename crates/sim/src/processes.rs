@@ -148,6 +148,7 @@ impl World {
                     worker,
                     rank: LocalRank { index, of: scenario.workers[worker].ranks },
                     discards_as_read: scenario.workers[worker].discards_as_read,
+                    has_rounds: scenario.spec.rounds() > 1,
                     starts_early: index < scenario.workers[worker].early_ranks,
                     slice_samples: scenario.spec.sizes.samples() as u32 / scenario.members as u32,
                     longest_training: scenario.longest_training,

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{SchemeKind, grid::{GridSpec, Source, Weight}};
+use reshuffle_plan::{
+    SchemeKind,
+    grid::{GridSpec, Source, Weight},
+};
 use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
 
 use crate::{
@@ -43,7 +46,8 @@ impl Scenario {
         let may_be_uncoded = self.link.peers.is_some() || self.fault_mix != FaultMix::None;
         let odds = if self.link.peers.is_some() { 2 } else { 8 };
         self.spec = self.spec.clone().with_readers(readers as u32);
-        self.spec.scheme = if may_be_uncoded && random.one_in(odds) { SchemeKind::Uncoded } else { SchemeKind::Grid };
+        self.spec.scheme =
+            if may_be_uncoded && random.one_in(odds) { SchemeKind::Uncoded } else { SchemeKind::Grid };
         if let Some(multicast) = &mut self.link.multicast {
             multicast.has_braids = true;
         }
@@ -58,6 +62,11 @@ impl Scenario {
             self.grid().rounds = random.pick(&[2, 3, 4, 8]);
             self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
         }
+    }
+
+    /// Whether each epoch is the whole corpus, in whole slices. Other jobs have no exact figures for their bytes.
+    pub fn is_one_pass(&self) -> bool {
+        self.spec.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.is_empty())
     }
 
     fn grid(&mut self) -> &mut GridSpec {

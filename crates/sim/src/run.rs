@@ -98,10 +98,10 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         world.await_the_figures()?;
     }
     match world.scenario.fault_mix {
-        FaultMix::None => check_the_accounts(&world)?,
+        FaultMix::None if world.scenario.is_one_pass() => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
-        FaultMix::Random => {}
+        FaultMix::None | FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
     Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.injection.counts })

@@ -133,7 +133,8 @@ pub struct WorkerSetup {
 
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
-        let (mut scenario, random) = (Self::draw_job(seed % FIRST_READERS_SEED), &mut Random::new(seed, "masters"));
+        let (mut scenario, random) =
+            (Self::draw_job(seed % FIRST_READERS_SEED), &mut Random::new(seed, "masters"));
         if seed >= FIRST_READERS_SEED {
             scenario.add_readers(seed);
         }

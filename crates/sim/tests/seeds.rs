@@ -1,6 +1,6 @@
 use reshuffle_sim::{
     FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
-    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_REPLACEMENT_SEED,
+    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED,
     FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
     FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
@@ -93,6 +93,22 @@ fn the_promises_hold_with_a_validation_split() {
     }
     let first = FIRST_LAUNCH_SEED + FIRST_VALIDATION_SEED;
     assert!(faults_of_passing(first..first + 40).contains(&Fault::Launch));
+}
+
+#[test]
+fn the_promises_hold_with_readers_whatever_becomes_of_stored_xors() {
+    let faults = faults_on_each_transport(FIRST_READERS_SEED, 40);
+    assert!([Fault::WrongXors, Fault::FlipBytes, Fault::OlderDisk].iter().all(|it| faults.contains(it)));
+}
+
+#[test]
+fn holes_cause_no_fetch_in_an_early_start() {
+    assert_eq!(run(102_000_000_315).err(), None);
+}
+
+fn faults_on_each_transport(first: u64, seeds: u64) -> Vec<Fault> {
+    let firsts = [0, FIRST_MULTICAST_SEED, FIRST_PEERS_SEED].map(|transport| first + transport);
+    firsts.map(|first| faults_of_passing(first..first + seeds)).concat()
 }
 
 /// In these jobs trainers ask at different times, and one worker's ask for no early start.

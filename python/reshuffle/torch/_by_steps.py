@@ -73,7 +73,10 @@ class BatchShare:
 
     def __init__(self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int) -> None:
         self._table, self._ranks, self._start, self._pads = table, ranks, start, batches.tail == "pad"
-        self._cells, self._width = table.cells[start * len(table.readers) :], batches.steps * len(table.readers)
+        self._cells, self._width = (
+            table.cells[start * len(table.readers) :],
+            batches.steps * len(table.readers),
+        )
         self.batches = in_parts(len(self._cells), self._width, batches.tail)
         # Each batch has so many *seats* for this rank. In a short one the last are empty.
         self._seats = len(self._own(self._width))

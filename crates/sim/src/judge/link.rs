@@ -24,7 +24,7 @@ use crate::{
 const AHEAD_OF_THE_CAP: Duration = Duration::from_millis(100);
 
 pub struct LinkWatch {
-    is_faultless: bool,
+    has_exact_figures: bool,
     has_peers: bool,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole; and its
@@ -54,7 +54,7 @@ impl LinkWatch {
         let is_faultless = scenario.fault_mix == FaultMix::None;
         let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| is_faultless);
         Self {
-            is_faultless,
+            has_exact_figures: is_faultless && scenario.is_one_pass(),
             has_peers: scenario.link.peers.is_some(),
             last,
             open: None,
@@ -145,9 +145,7 @@ impl LinkWatch {
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);
         let last = self.last.replace(release.clone());
-        // Rounds and weights have no fixed figures.
-        let is_one_pass = slices.spec.grid.as_ref().is_none_or(|it| it.rounds == 1 && it.sources.is_empty());
-        if !(self.is_faultless && is_one_pass) {
+        if !self.has_exact_figures {
             return Ok(());
         }
         let Some(last) = last else {

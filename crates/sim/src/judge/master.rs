@@ -200,10 +200,13 @@ impl MasterWatch {
                 proposal.payload.release
             ));
         };
-        // With rounds every release is early, but its first round must have been acknowledged.
-        let release = (release, proposal.payload.is_early && proposal.payload.spec.rounds() == 1);
+        let release = (release, proposal.payload.is_early);
+        // With rounds a release is early even if all have acknowledged, since that is only of the first round.
+        let is_it = |due: &(Release, bool)| {
+            *due == release || due.0 == release.0 && proposal.payload.spec.rounds() > 1
+        };
         ensure!(
-            self.due.get(&master).is_some_and(|due| due.contains(&release)),
+            self.due.get(&master).is_some_and(|due| due.iter().any(is_it)),
             "barrier: not every member has asked for {release:?}, and acknowledged its slice or asked to start early"
         );
         ensure!(

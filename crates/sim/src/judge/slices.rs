@@ -1,9 +1,15 @@
 //! What each worker's slice must be, from a planner that has seen no other epoch and no fault.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    sync::Arc,
+};
 
 use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Portion, PortionId, Scheme, Stream, WorkerIx};
-use reshuffle_plan::{Itinerary, Leg, RecordId, Route, Share, grid::{Dealing, Grid, StepTable}};
+use reshuffle_plan::{
+    Itinerary, Leg, RecordId, Route, Share,
+    grid::{Dealing, Grid, StepTable},
+};
 use reshuffle_wire::control::{EarlyStart, Goal};
 
 use super::{
@@ -67,37 +73,54 @@ impl Slices {
         reshuffle_plan::layout(&self.spec, members).share(route, worker, held)
     }
 
-    /// The worker's distinct samples in each round. A job without readers has one.
-    pub fn rounds(&mut self, portion: &Portion, members: &Membership, worker: &str) -> Result<Vec<Slice>, String> {
+    /// The worker's samples in each round, sorted. A job without readers has one.
+    pub fn rounds(
+        &mut self,
+        portion: &Portion,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<Vec<Slice>, String> {
         let (slice, index) = (self.of(portion, members, worker)?, members.index_of(worker));
-        let distinct = |samples: BTreeSet<_>| samples.into_iter().collect();
+        let sorted = |samples: BinaryHeap<_>| samples.into_sorted_vec().into();
         let Some(index) = index.filter(|_| self.spec.rounds() > 1) else {
-            return Ok(vec![distinct(slice.iter().copied().collect())]);
+            return Ok(vec![sorted(slice.iter().copied().collect())]);
         };
         let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
         let order = grid.order(portion.epoch);
         let of_round = |steps: std::ops::Range<u32>| {
             let drawn = order.slice(dealing.readers(index), steps.start);
-            distinct(drawn.take_while(|it| it.step < steps.end).map(|it| it.sample).collect())
+            sorted(drawn.take_while(|it| it.step < steps.end).map(|it| it.sample).collect())
         };
         Ok(order.rounds().map(of_round).collect())
     }
 
     /// The most of its slice that the worker must hold at once.
-    pub fn bytes_in_hand(&mut self, portion: &Portion, members: &Membership, worker: &str) -> Result<u64, String> {
+    pub fn bytes_in_hand(
+        &mut self,
+        portion: &Portion,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<u64, String> {
         let rounds = self.rounds(portion, members, worker)?;
         Ok(rounds.iter().map(|round| self.corpus.bytes_of(&**round)).max().unwrap_or(0))
     }
 
     /// What a worker vouches for when it acknowledges the goal. Of a later round than the first, trainers may have
     /// discarded any by then, so its samples are judged as they are handed over.
-    pub fn acknowledged(&mut self, portion: &Portion, goal: Goal, members: &Membership, worker: &str) -> Result<Slice, String> {
+    pub fn acknowledged(
+        &mut self,
+        portion: &Portion,
+        goal: Goal,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<Slice, String> {
         let (slice, Leg { round, .. }) = (self.of(portion, members, worker)?, goal.leg);
         let is_being_read = self.spec.rounds() > 1 && goal.early_start == Some(EarlyStart::Released);
         if is_being_read || goal.leg < Itinerary::new(&self.spec, goal.epoch).end_of(round) {
             return Ok(Slice::default());
         }
-        let of_round = self.rounds(portion, members, worker)?.into_iter().nth(round as usize).unwrap_or_default();
+        let of_round =
+            self.rounds(portion, members, worker)?.into_iter().nth(round as usize).unwrap_or_default();
         Ok(slice.iter().copied().filter(|sample| of_round.binary_search(sample).is_ok()).collect())
     }
 
@@ -114,13 +137,20 @@ impl Slices {
 
     /// Trainers must find each sample of the slice at the step and the reader that draw it.
     pub fn check_steps(&self, epoch: Epoch, table: Option<&StepTable>, slice: &Slice) -> Verdict {
-        ensure!(table.is_some() == self.spec.grid.is_some(), "promise 1: just the jobs with readers have steps");
+        ensure!(
+            table.is_some() == self.spec.grid.is_some(),
+            "promise 1: just the jobs with readers have steps"
+        );
         let Some(StepTable { readers, steps, holes, .. }) = table else { return Ok(()) };
         let (grid, width) = (Grid::new(&self.spec), readers.len() as u64);
-        let (order, cells) = (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
+        let (order, cells) =
+            (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
         let draw = |cell: u64| order.draw(readers[(cell % width) as usize], (cell / width) as u32);
         let listed = cells.filter(|cell| !holes.contains(cell)).map(|cell| draw(cell).map(|it| it.sample));
-        ensure!(listed.eq(slice.iter().copied().map(Some)), "promise 1: the steps {table:?} are not the slice's");
+        ensure!(
+            listed.eq(slice.iter().copied().map(Some)),
+            "promise 1: the steps {table:?} are not the slice's"
+        );
         Ok(())
     }
 

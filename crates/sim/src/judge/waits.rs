@@ -23,7 +23,11 @@ pub struct WaitWatch {
 impl WaitWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let most_bytes = scenario.spec.sizes.bytes() / 4;
-        let limits = scenario.long_pass.map(|pass| (pass * scenario.slowdown / 4, most_bytes));
+        // With rounds, a read waits for its round.
+        let limits = scenario
+            .long_pass
+            .filter(|_| scenario.spec.rounds() == 1)
+            .map(|pass| (pass * scenario.slowdown / 4, most_bytes));
         Self { limits, calm_at: Time::ZERO, reads: BTreeMap::new() }
     }
 

@@ -48,6 +48,7 @@ pub struct WorkerWatch {
     has_room_for_its_records: bool,
     /// Its slices then arrive while they are read, as after an early start.
     has_rounds: bool,
+    is_one_pass: bool,
     pub disk: DiskWatch,
     lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
@@ -123,8 +124,9 @@ impl WorkerWatch {
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
             has_room_for_its_records: scenario.fault_mix != FaultMix::Random
- && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
+                && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
             has_rounds: scenario.spec.rounds() > 1,
+            is_one_pass: scenario.is_one_pass(),
             disk,
             lease_file: folder.lease.clone(),
             leases,
@@ -224,7 +226,8 @@ impl WorkerWatch {
         if let Some((coming, to_reach)) = known.coming_portion.as_ref().zip(goal) {
             known.coming = slices.acknowledged(coming, to_reach, roster, &self.name)?;
             known.coming_bytes = slices.bytes_in_hand(coming, roster, &self.name)?;
-            let resumes_again = coming.checkpoint.is_some() && !self.has_rounds
+            let resumes_again = coming.checkpoint.is_some()
+                && !self.has_rounds
                 && known
                     .release
                     .iter()
@@ -348,10 +351,10 @@ impl WorkerWatch {
         Ok(())
     }
 
-    /// Under faults a receipt may also stand for a sample that has been left to the senders.
+    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that has been left to the senders.
     pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
         match message {
-            ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None => {
+            ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None && self.is_one_pass => {
                 self.disk.check_durable(samples.iter().copied(), "gave a receipt for")
             }
             _ => Ok(()),
@@ -409,7 +412,8 @@ impl WorkerWatch {
         if goal.stream != Stream::Step || !self.has_room_for_its_records {
             return Ok(());
         }
-        let decoded = BTreeSet::from_iter(from_durable.arrivals.iter().flat_map(|it| it.wants.iter().copied()));
+        let decoded =
+            BTreeSet::from_iter(from_durable.arrivals.iter().flat_map(|it| it.wants.iter().copied()));
         let others = from_durable.slice().filter(|&sample| !decoded.contains(&sample.into()));
         self.disk.check_durable(others, "has no durable records from which to decode")
     }
@@ -536,7 +540,7 @@ impl WorkerWatch {
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
                 ensure!(
-                    self.may_lose_samples() || self.was_discarded(*position as usize),
+                    self.may_lose_samples() || self.has_rounds || self.was_discarded(*position as usize),
                     "barrier: {} let go of position {position}, which no trainer had discarded",
                     self.name
                 );
