@@ -130,10 +130,11 @@ impl UnicastTransport {
         self.links.counters.tally().overflows +=
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
         // A source that is repeated has samples with several receivers, and each copy crosses the link.
-        for _ in &burst.to {
+        let copies = burst.to.listed().max(1);
+        for _ in 0..copies {
             self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
         }
-        (burst.to.len() * burst.frames.len()) as u64
+        (copies * burst.frames.len()) as u64
     }
 }
 
