@@ -1,0 +1,133 @@
+//! Jobs with readers. Each is the job of a lower seed, with readers added, so every kind of fault meets them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use reshuffle_plan::{
+    SchemeKind,
+    grid::{GridSpec, Source, Weight},
+};
+use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
+
+use crate::{
+    faults::Fault,
+    judge::Verdict,
+    network::Host,
+    random::Random,
+    scenario::{FaultMix, Scenario},
+    world::World,
+};
+
+/// This seed plus any lower one is that job with readers.
+pub const FIRST_READERS_SEED: u64 = 100_000_000_000;
+
+/// From here on the corpus is also a mixture of weighted sources.
+pub const FIRST_MIXTURE_SEED: u64 = 2 * FIRST_READERS_SEED;
+/// From here on epochs come in rounds, and a third of the corpora are mixtures.
+pub const FIRST_ROUNDS_SEED: u64 = 3 * FIRST_READERS_SEED;
+
+/// No corpus is enlarged beyond these.
+const MOST_SAMPLES: u64 = 1000;
+const MOST_BYTES: u64 = 1 << 20;
+
+impl Scenario {
+    pub fn add_readers(&mut self, seed: u64) {
+        let random = &mut Random::new(seed, "readers");
+        let workers = self.workers.len() as u64;
+        let readers = workers + random.pick(&[0, 0, 1, 2, workers]);
+        // The shapes that store XORs have 26 rows or more.
+        let rows = if self.fault_mix == FaultMix::Random { random.pick(&[1, 26, 36, 70]) } else { 40 };
+        let sizes = &self.spec.sizes;
+        let factor = (rows * readers).div_ceil(sizes.samples());
+        let is_small = factor * sizes.samples() <= MOST_SAMPLES && factor * sizes.bytes() <= MOST_BYTES;
+        if factor > 1 && (is_small || self.fault_mix == FaultMix::None) {
+            self.enlarge(factor);
+        }
+        let may_be_uncoded = self.link.peers.is_some() || self.fault_mix != FaultMix::None;
+        let odds = if self.link.peers.is_some() { 2 } else { 8 };
+        self.spec = self.spec.clone().with_readers(readers as u32);
+        self.spec.scheme =
+            if may_be_uncoded && random.one_in(odds) { SchemeKind::Uncoded } else { SchemeKind::Grid };
+        if let Some(multicast) = &mut self.link.multicast {
+            multicast.has_braids = true;
+        }
+        self.faults.retain(|&fault| fault != Fault::Upgrade);
+        if self.faults.contains(&Fault::FlipBytes) || self.faults.contains(&Fault::OlderDisk) {
+            self.faults.push(Fault::WrongXors);
+        }
+        if seed >= FIRST_MIXTURE_SEED && (seed < FIRST_ROUNDS_SEED || random.one_in(3)) {
+            self.mix(random);
+        }
+        if seed >= FIRST_ROUNDS_SEED {
+            self.grid().rounds = random.pick(&[2, 3, 4, 8]);
+            self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
+        }
+    }
+
+    /// Whether each epoch is the whole corpus, in whole slices. Other jobs have no exact figures for their bytes.
+    pub fn is_one_pass(&self) -> bool {
+        self.spec.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.is_empty())
+    }
+
+    fn grid(&mut self) -> &mut GridSpec {
+        self.spec.grid.as_mut().expect("the job has readers")
+    }
+
+    fn mix(&mut self, random: &mut Random) {
+        self.corpus = Arc::new(self.corpus.in_sources(random.within(1..4).min(self.spec.sizes.samples())));
+        self.spec.sizes = self.corpus.sizes();
+        let source = |(number, &samples): (usize, &u64)| Source {
+            name: format!("source{number}"),
+            samples,
+            weight: random.pick(&["0.3", "0.5", "1", "1.5", "2", "2.5"]).parse().expect("that is a weight"),
+            added_at: None,
+        };
+        self.grid().sources = self.corpus.sources().iter().enumerate().map(source).collect();
+        // Every epoch needs a row.
+        if !self.spec.is_valid() {
+            self.grid().sources[0].weight = Weight::ONE;
+        }
+        let factor = self.spec.epoch_bytes().div_ceil(self.spec.sizes.bytes().max(1));
+        self.scale_disks_and_links(factor.max(1));
+    }
+
+    fn enlarge(&mut self, factor: u64) {
+        self.corpus = Arc::new(self.corpus.enlarged(factor as usize));
+        self.spec.sizes = self.corpus.sizes();
+        self.scale_disks_and_links(factor);
+    }
+
+    /// They grow with an epoch's bytes, so that the job takes as long as it did.
+    fn scale_disks_and_links(&mut self, factor: u64) {
+        let disks = self.workers.iter_mut().map(|worker| &mut worker.disk_bytes);
+        let between_peers = self.link.peers.as_mut().map(|peers| &mut peers.bits_per_second);
+        for amount in disks.chain(between_peers).chain([&mut self.link.bits_per_second]).flatten() {
+            *amount *= factor;
+        }
+    }
+}
+
+impl World {
+    /// The worker comes back with XORs that pass their own hashes, but have wrong bytes.
+    pub fn make_xors_wrong(&mut self, worker: usize, lasts: Duration) -> Verdict {
+        let (copy, name) = (MemoryDisk::new(), Host::Worker(worker).to_string());
+        let durable = self.folders[worker].disk.snapshot();
+        copy.restore(&durable);
+        let store = BlockingStore::open(Box::new(copy.clone()), self.scenario.spec.id(), &name, 1);
+        let mut store = store.expect("a healthy disk opens");
+        let odds = self.random.pick(&[1, 4]);
+        let mut xors = Vec::from_iter(store.samples().filter(|(record, _)| record.is_xor()));
+        xors.sort_unstable();
+        xors.retain(|_| self.random.one_in(odds));
+        if xors.is_empty() {
+            return Ok(());
+        }
+        for (record, size) in xors {
+            store.remove(record);
+            let wrong = Verified::xor(record, Bytes::from(vec![0x5a; size as usize]));
+            store.put_verified(wrong).expect("it has the room of the right one");
+        }
+        store.sync().expect("the disk is healthy");
+        self.swap_disk(worker, &copy.snapshot(), lasts)
+    }
+}
