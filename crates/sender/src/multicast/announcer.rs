@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use crate::throughput::Throughput;
 
 const LONGEST_HOLD: Duration = ms(100);
-/// On a fast link a batch is what a worker gets in so long. All senders' together are at most so many bytes.
-const BATCH: Duration = ms(15);
+/// On a fast link, batches grow until one fills up only so often. All senders' together are at most so many bytes.
+const BATCH_EVERY: Duration = Duration::from_micros(80);
 const MAX_BATCH_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Announcer {
         let round_bits = 8 * workers as u64 * connection_wire_bytes(size_of::<Announcement>(), MIN_MTU);
         let seconds = bits_per_second.map_or(0.0, |rate| round_bits as f64 / rate.max(1) as f64);
         self.round_takes = Duration::from_secs_f64(seconds);
-        let bytes = self.announced.bytes_in(BATCH) / workers.max(1) as u64;
+        let bytes = self.announced.bytes_in(BATCH_EVERY);
         self.batch_bytes = bytes.min(MAX_BATCH_BYTES / u64::from(senders.max(1)));
     }
 

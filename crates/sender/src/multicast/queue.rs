@@ -26,6 +26,8 @@ const MAX_TURN_BYTES: usize = 63_000;
 const MAX_TURN_DATAGRAMS: usize = 64;
 /// On a slow link a turn is shorter, so that a repair need not wait long.
 const MAX_TURN_TAKES: Duration = ms(5);
+/// A block counts against a worker's window only once all of it has gone. Until then its socket must have room for it.
+const UNFINISHED_BYTES_A_WORKER: usize = 2 << 20;
 /// So much waits, which keeps the link busy while the encoders are not.
 const WINDOW: Duration = ms(50);
 /// On a fast link that is cut to so many bytes, but not below a few of the timer's ticks.
@@ -72,6 +74,13 @@ impl Transmission {
 
     fn listed(&self) -> usize {
         self.burst.to.listed()
+    }
+
+    /// Turns relieve no port if most blocks have the same receivers, and each adds to what those must take unchecked.
+    fn blocks_taking_turns(&self, workers: usize) -> usize {
+        let receivers = self.route.as_ref().map_or(1, |route| route.links.len().max(1));
+        let blocks_a_worker = (UNFINISHED_BYTES_A_WORKER / self.burst.frames.len()).max(1);
+        (blocks_a_worker * workers).div_ceil(receivers).clamp(1, BLOCKS_TAKING_TURNS)
     }
 
     pub fn take_frames(&mut self, bits_per_second: Option<u64>) -> Bytes {
@@ -191,9 +200,11 @@ impl LinkQueue {
     }
 
     /// Takes back a transmission that has had its turn. Parity goes on at once, since an end waits behind it.
-    pub fn resume(&mut self, transmission: Box<Transmission>) {
+    pub fn resume(&mut self, transmission: Box<Transmission>, workers: usize) {
         match transmission.chunk {
-            Some(_) => self.others.insert(BLOCKS_TAKING_TURNS - 1, Content::Multicast(transmission)),
+            Some(_) => self
+                .others
+                .insert(transmission.blocks_taking_turns(workers) - 1, Content::Multicast(transmission)),
             None => self.repairs.insert(0, Content::Multicast(transmission)),
         }
         self.has_fallen_idle = false;
