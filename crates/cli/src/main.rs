@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod commands;
+mod keys;
 mod network_check;
 mod run_argument;
 #[cfg(test)]
@@ -51,6 +52,8 @@ enum Command {
     Report(commands::report::Args),
     /// Change the membership of epochs not yet released
     Members(members::Args),
+    /// Add samples to a running job that has readers, or drop some
+    Corpus(Box<commands::corpus::Args>),
     /// Print a slice's keys in training order, with no node running
     Slice(slice::Args),
     /// Build a corpus's manifest ahead of time, or bring it up to date
@@ -131,6 +134,7 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Status(args) => status::run(args),
         Command::Report(args) => commands::report::run(args),
         Command::Members(args) => members::run(args),
+        Command::Corpus(args) => commands::corpus::run(*args),
         Command::Slice(args) => slice::run(args),
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),

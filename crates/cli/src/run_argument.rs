@@ -10,8 +10,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
+use reshuffle_corpus::Manifest;
 use reshuffle_launch::MachineFolder;
 use reshuffle_master::Saved;
+use reshuffle_plan::JobSpec;
+use reshuffle_program::pinning::ManifestPlace;
 use reshuffle_program::{flags, security::SecurityFlags};
 use reshuffle_shell::{
     ledger::FileLedger,
@@ -30,7 +33,7 @@ use crate::cluster::RunFolder;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// A change of membership may last or not, for this reason.
+/// A change may last or not, for this reason.
 #[derive(Debug)]
 pub struct Unconfirmed(String);
 
@@ -103,7 +106,8 @@ impl RunArgument {
     /// former leader that it was replaced.
     pub fn latest_after(&self, known: Status) -> Status {
         let is_later = |other: &Status| {
-            (&other.spec, other.run) == (&known.spec, known.run)
+            (other.spec.as_ref().map(JobSpec::id), other.run)
+                == (known.spec.as_ref().map(JobSpec::id), known.run)
                 && (other.launch, other.term, other.leads) > (known.launch, known.term, known.leads)
         };
         if known.leads || known.masters.is_empty() {
@@ -115,6 +119,27 @@ impl RunArgument {
         };
         let later = self.security.load(needed_at_master(&ToMaster::AskStatus).roles).ok().and_then(ask);
         later.unwrap_or(known)
+    }
+
+    /// The manifest that the job began with: the one `given`, or else wherever this machine or the master has it.
+    pub fn manifest(
+        &self,
+        status: &Status,
+        spec: &JobSpec,
+        given: Option<ManifestPlace>,
+    ) -> Result<Manifest> {
+        let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
+        let own_manifests = self.own_manifests()?;
+        let path = own_manifests.into_iter().find(is_the_jobs);
+        let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
+        ensure!(
+            given.is_some() || !path.as_os_str().is_empty(),
+            "the master was given no corpus; give --manifest"
+        );
+        let place = given.unwrap_or(ManifestPlace::Path(path));
+        let manifest = place.open_existing()?;
+        ensure!(manifest.digest() == spec.corpus, "{place} is not this job's manifest; give --manifest");
+        Ok(manifest)
     }
 
     /// Whether another master may have a later record than the one that gave this status. The folder of `up` has

@@ -43,12 +43,14 @@ mod synthetic;
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    IndexOptions, Strays, check_files, index, index_the_oldest, remake, setting_aside, take_back,
+    IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, setting_aside,
+    take_back,
 };
 pub use location::{
     Location, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
 };
-pub use manifest::{Manifest, SharedManifest};
+pub use manifest::{Manifest, SharedManifest, key_under, locate};
+pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::open;

@@ -133,6 +133,14 @@ impl Corpus for FileCorpus {
         CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often").into()
     }
 
+    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
+        let (file, range) = self.find(sample)?;
+        Ok(self
+            .files
+            .staged_file(&file.path)
+            .map_or(Ok(()), |staged| self.staging.erase(&staged.copy, range))?)
+    }
+
     fn useful_concurrency(&self) -> usize {
         if self.is_all_staged() { LOCAL_CONCURRENCY } else { self.source.useful_concurrency() }
     }

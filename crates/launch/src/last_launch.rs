@@ -41,11 +41,14 @@ pub struct Recipe {
     pub samples: u64,
     /// The flags that selected them. A job's record does not say.
     pub selection: Option<Vec<String>>,
+    /// Of the manifest. No folder of 0.2.0 says.
+    #[serde(default)]
+    pub digest: Option<[u8; 32]>,
 }
 
 impl Recipe {
     pub fn counting(spec: &JobSpec) -> Self {
-        Self { samples: spec.sizes.all_samples(), selection: None }
+        Self { samples: spec.sizes.all_samples(), selection: None, digest: Some(spec.corpus) }
     }
 }
 

@@ -11,12 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::{Args, FromArgMatches};
 use reshuffle_corpus::{
     CorpusError, IndexOptions, Location, Manifest, Selection, Strays, default_staging_root,
 };
 use reshuffle_program::{
-    corpus::{CorpusSpec, SelectionFlags, describe_validation},
+    corpus::{CorpusSpec, describe_validation},
     indexing, logging,
     pinning::{self, LostManifest, ManifestPlace},
     ports::claim_port,
@@ -38,13 +37,16 @@ const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
 
 impl Recipe {
     pub fn of(manifest: &Manifest) -> Self {
-        Self { samples: manifest.sizes().all_samples(), selection: Some(manifest.selection().to_args()) }
+        Self {
+            samples: manifest.sizes().all_samples(),
+            selection: Some(manifest.selection().to_args()),
+            digest: Some(manifest.digest()),
+        }
     }
 
     fn selection(&self, location: &Location) -> Option<Selection> {
-        let parser = SelectionFlags::augment_args(clap::Command::new("").no_binary_name(true));
-        let matches = parser.try_get_matches_from(self.selection.as_ref()?).ok()?;
-        Some(SelectionFlags::from_arg_matches(&matches).ok()?.of(location).selection)
+        let args = [vec![format!("--corpus={location}")], self.selection.clone()?].concat();
+        Some(CorpusSpec::from_args(&args).ok()?.selection)
     }
 }
 

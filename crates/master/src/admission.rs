@@ -38,6 +38,7 @@ impl Master {
             ToMaster::TakeIn { joining, returning } => {
                 self.take_request(now, link, Wish::TakeIn { joining, returning }, out)
             }
+            ToMaster::ChangeCorpus(change) => self.take_request(now, link, Wish::Corpus(change), out),
             ToMaster::Init => self.take_request(now, link, Wish::Init, out),
             ToMaster::AskCorpus { job, name, problem }
                 if self.council.objection_to_name(job.as_ref(), None).is_none() =>

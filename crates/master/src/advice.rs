@@ -57,7 +57,7 @@ impl Master {
         if self.is_idle_standby() {
             status.stragglers.clear();
         }
-        status
+        status.in_trainers_epochs()
     }
 
     /// Everything that stands between now and the next release, most alarming first.

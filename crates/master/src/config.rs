@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use reshuffle_node::Exit;
-use reshuffle_plan::{JobSpec, Membership, SchemeKind, grid::GridKey};
+use reshuffle_plan::{
+    JobSpec, Membership, SchemeKind,
+    grid::{GridKey, OrderKey},
+};
 use reshuffle_wire::{
     control::{LaunchId, LinkSettings, MasterId, RunId},
     frame::Incarnation,
@@ -69,6 +72,8 @@ pub struct Expected {
     pub spare: Option<f64>,
     /// The inner `None` insists that the job has no readers.
     pub grid: Option<Option<GridKey>>,
+    /// No record contradicts this. It makes a second job of one whose workers have all been started anew.
+    pub order: Option<OrderKey>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
 }
@@ -80,6 +85,7 @@ impl Expected {
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),
             grid: Some(JobKey::of(spec).grid),
+            order: spec.grid.as_ref().map(|grid| grid.order_key()),
             corpus: Some(spec.corpus),
         }
     }

@@ -24,12 +24,13 @@ impl Saved {
         let (record, mut logbook) = (self.holder.record()?, self.logbook.clone());
         let decided = record.payload.clone();
         logbook.align_with(decided.release.as_ref());
-        Some(Status {
+        let status = Status {
             job: decided.name,
             run: Some(record.run),
             spec: Some(decided.spec),
             ..logbook.status(&JobState::new(decided.roster, decided.release), self.holder.promised().term)
-        })
+        };
+        Some(status.in_trainers_epochs())
     }
 }
 

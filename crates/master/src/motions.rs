@@ -121,6 +121,9 @@ impl Master {
         let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
         let base = match self.council.decisions_to_build_on() {
+            Some(decided) if self.council.is_starting_anew() => {
+                roster::started_anew(Decisions { name, ..decided }, self.config.expected.order)
+            }
             Some(decided) => Decisions { name, ..decided },
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
         };
@@ -155,7 +158,12 @@ impl Master {
             } else {
                 request.wish.word(&self.director.roster().members, &roster.members)
             };
-            motion(Purpose::Request(link), Decisions { roster, ..base.clone() }, word)
+            let spec = request.wish.spec_after(&base).ok()?;
+            motion(
+                Purpose::Request(link),
+                roster::with_spec(Decisions { roster, ..base.clone() }, spec),
+                word,
+            )
         });
         let eviction = || {
             let overdue = self.members_to_evict(now).ok().filter(|names| !names.is_empty())?;

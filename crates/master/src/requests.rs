@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use reshuffle_agreement::Word;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_plan::{JobSpec, Membership};
-use reshuffle_wire::control::{CONFIRM_WITHIN, JoiningId, Order, Roster};
+use reshuffle_plan::{JobSpec, Membership, grid::CorpusChange};
+use reshuffle_wire::{
+    control::{CONFIRM_WITHIN, JoiningId, Order, Roster},
+    record::Decisions,
+};
 
 use crate::{Master, motions::Purpose, roster};
 
@@ -19,6 +22,7 @@ const FOUND_WITHIN: Duration = ms(4000);
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
     TakeIn { joining: Vec<(String, JoiningId)>, returning: Vec<String> },
+    Corpus(Box<CorpusChange>),
     Init,
 }
 
@@ -27,12 +31,19 @@ impl Wish {
         let roster = match self {
             Self::Change { add, remove, .. } => roster::changed(old, add, remove),
             Self::TakeIn { joining, returning } => roster::taking_in(old, joining, returning),
-            Self::Init => Ok(old.clone()),
+            Self::Corpus(_) | Self::Init => Ok(old.clone()),
         }?;
         if let Some(grid) = spec.and_then(|spec| spec.grid.as_ref()) {
             grid.check_workers(roster.members.count()).map_err(|error| error.to_string())?;
         }
         Ok(roster)
+    }
+
+    /// The job's settings, once this has followed those decisions.
+    pub fn spec_after(&self, base: &Decisions) -> Result<JobSpec, String> {
+        let Self::Corpus(change) = self else { return Ok(base.spec.clone()) };
+        let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
+        base.spec.changed(change, last_release).map_err(|error| error.to_string())
     }
 
     pub fn is_forced(&self) -> bool {
@@ -52,7 +63,7 @@ impl Wish {
             Self::TakeIn { joining, returning } => {
                 joining.iter().map(|(name, _)| name).chain(returning).collect()
             }
-            Self::Init => Vec::new(),
+            Self::Corpus(_) | Self::Init => Vec::new(),
         }
     }
 }
@@ -93,7 +104,7 @@ impl Master {
             Wish::Change { add, remove, .. } => {
                 add.iter().chain(remove).find_map(|name| Some(Membership::check_name(name).err()?.to_string()))
             }
-            Wish::TakeIn { .. } => None,
+            Wish::TakeIn { .. } | Wish::Corpus(_) => None,
             Wish::Init => self.council.job_name().is_none().then(|| {
                 "the master has no --job, and a job with no name needs no `init`; to name it, restart the master with \
                  --job NAME"
@@ -135,6 +146,9 @@ impl Master {
             return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
+        if let Some(Err(line)) = self.council.current().map(|record| wish.spec_after(&record.payload)) {
+            return is_informed.then_some(Order::Refused(line));
+        }
         let members = match wish.applied_to(self.director.roster(), self.spec()) {
             Err(line) => return is_informed.then_some(Order::Refused(line)),
             Ok(roster) => roster.members,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::Membership;
+use reshuffle_plan::{JobSpec, Membership, grid::OrderKey};
 use reshuffle_wire::{
     control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
     record::Decisions,
@@ -47,10 +47,33 @@ pub fn evicting(old: &Roster, silent: Vec<String>) -> Option<Roster> {
 }
 
 pub fn launched(decided: &Decisions, id: LaunchId, members: &Membership) -> Roster {
-    let has_other_members = decided.release.as_ref().is_some_and(|release| release.members != *members);
+    let has_other_members = decided.release.as_ref().is_some_and(|release| {
+        release.members != *members || decided.spec.grid.is_some() && decided.roster.launch.overrules(release)
+    });
     let (evicted, joinings) = Default::default();
     let launch = EffectiveLaunch { id, after_serial: decided.serial(), has_other_members };
     Roster { launch, evicted, joinings, ..with_members(&decided.roster, members.clone()) }
+}
+
+/// Other settings raise the roster's version as other members do, so that every node begins the goal again.
+pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
+    decided.roster.version += u64::from(spec != decided.spec);
+    Decisions { spec, ..decided }
+}
+
+/// For a job whose workers have all been started anew, perhaps to read in another order. Its new trainers must not be
+/// handed a release that was made in the old order, or with samples that have been dropped since.
+pub fn started_anew(mut decided: Decisions, order: Option<OrderKey>) -> Decisions {
+    let (mut spec, serial) = (decided.spec.clone(), decided.serial());
+    if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
+        (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
+    }
+    if *decided.spec.as_of(serial) != spec {
+        let roster = &mut decided.roster;
+        roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
+        roster.version += 1;
+    }
+    Decisions { spec, ..decided }
 }
 
 fn with_members(old: &Roster, members: Membership) -> Roster {

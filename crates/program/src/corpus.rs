@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::builder::{OsStringValueParser, TypedValueParser};
+use clap::{
+    Args, FromArgMatches,
+    builder::{OsStringValueParser, TypedValueParser},
+};
 use reshuffle_corpus::{
     Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sources, TokenWindow, Waiver,
     default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
@@ -16,7 +19,7 @@ use reshuffle_corpus::{
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::{host::path_text, units::show_bytes};
+use crate::{flags::CorpusFlags, host::path_text, units::show_bytes};
 
 /// These go wherever `--corpus` goes.
 #[derive(clap::Args, Clone, Debug)]
@@ -74,7 +77,12 @@ impl SelectionFlags {
 
     /// The value of `--corpus`, or else the sources.
     pub fn location(&self, corpus: Option<&Location>) -> Result<Location> {
-        let mut sources = self.source.clone();
+        let sources = self.with_formats(self.source.clone())?;
+        let mixture = || Sources::new(sources).map(Location::Mixture).map_err(|line| anyhow!(line));
+        corpus.cloned().map_or_else(mixture, Ok)
+    }
+
+    fn with_formats(&self, mut sources: Vec<NamedSource>) -> Result<Vec<NamedSource>> {
         for (number, (name, format)) in self.format.iter().enumerate() {
             ensure!(
                 self.format[..number].iter().all(|it| it.0 != *name),
@@ -86,10 +94,15 @@ impl SelectionFlags {
                 source.with_context(unknown)?.format = Some(*format);
             }
         }
-        corpus
-            .cloned()
-            .map_or_else(|| Sources::new(sources).map(Location::Mixture), Ok)
-            .map_err(|it| anyhow!(it))
+        Ok(sources)
+    }
+
+    /// For a source that joins a running job.
+    pub fn of_one(&self, source: NamedSource) -> Result<CorpusSpec> {
+        let (whole, sources) = (self.of(&source.location), self.with_formats(vec![source])?);
+        let sources = Sources::new(sources).map_err(|line| anyhow!(line))?;
+        let selection = sources.iter().map(|it| sources.selection_for(it, &whole.selection)).next();
+        Ok(CorpusSpec { selection: selection.unwrap_or_default(), staging_root: None, ..whole })
     }
 
     pub fn of(&self, location: &Location) -> CorpusSpec {
@@ -173,6 +186,12 @@ impl CorpusSpec {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }
         Ok(args)
+    }
+
+    /// The inverse of [`to_args`](Self::to_args).
+    pub fn from_args(args: &[String]) -> Result<Self> {
+        let parser = CorpusFlags::augment_args(clap::Command::new("").no_binary_name(true));
+        CorpusFlags::from_arg_matches(&parser.try_get_matches_from(args)?)?.spec(0)
     }
 
     /// What the job record and `status` say of the corpus.

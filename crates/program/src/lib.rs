@@ -5,6 +5,7 @@ pub mod corpus;
 pub mod flags;
 pub mod host;
 pub mod indexing;
+pub mod job_corpus;
 pub mod logging;
 pub mod pinning;
 pub mod ports;

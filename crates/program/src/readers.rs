@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
-use reshuffle_plan::grid::{GridKey, GridSpec, Source, Weight};
+use reshuffle_plan::grid::{GridKey, GridSpec, OrderKey, Source, Weight};
 
 use crate::flags::to_args;
 
@@ -26,6 +26,14 @@ pub struct ReaderFlags {
     /// Read that --source so many times an epoch, such as web=0.3 or books=2.5; may be repeated [default: 1]
     #[arg(long, value_name = "NAME=W", requires = "readers", value_parser = weight_of_source)]
     pub repeat: Vec<(String, Weight)>,
+    /// Another order and other global batches, from the same slices. In an earlier job's --dir it keeps those disks
+    /// [default: --seed]
+    #[arg(long, value_name = "N", requires = "readers", allow_negative_numbers = true)]
+    order_seed: Option<u64>,
+    /// Give epoch t the slices of epoch T + t, so that a second job begins where the disks stand [default: 0]
+    #[arg(long, value_name = "T", requires = "readers", allow_negative_numbers = true)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..1 << 48))]
+    epoch_offset: Option<u64>,
 }
 
 impl ReaderFlags {
@@ -37,16 +45,22 @@ impl ReaderFlags {
             weight: self.repeat.iter().find(|(name, _)| *name == part.name).map_or(Weight::ONE, |it| it.1),
             added_at: None,
         });
+        let OrderKey { order_seed, epoch_offset } = self.order(seed);
         Some(GridSpec {
+            epoch_offset,
             rounds: self.rounds(),
             sources: sources.collect(),
-            ..GridSpec::new(self.readers?, seed)
+            ..GridSpec::new(self.readers?, order_seed)
         })
     }
 
     pub fn key(&self) -> Option<GridKey> {
         let weights = self.repeat.iter().map(|(name, weight)| (name.as_str(), *weight));
         Some(GridKey::new(self.readers?, self.rounds(), weights))
+    }
+
+    pub fn order(&self, seed: u64) -> OrderKey {
+        OrderKey { order_seed: self.order_seed.unwrap_or(seed), epoch_offset: self.epoch_offset.unwrap_or(0) }
     }
 
     pub fn rounds(&self) -> u32 {
@@ -71,7 +85,12 @@ impl ReaderFlags {
 
     /// The same flags again, for a master's command line.
     pub fn to_args(&self) -> Vec<String> {
-        let numbers = [("--readers", self.readers), ("--rounds", self.rounds)];
+        let numbers = [
+            ("--readers", self.readers.map(u64::from)),
+            ("--rounds", self.rounds.map(u64::from)),
+            ("--order-seed", self.order_seed),
+            ("--epoch-offset", self.epoch_offset),
+        ];
         let mut weights =
             Vec::from_iter(self.repeat.iter().map(|(name, it)| format!("--repeat={name}={it}")));
         weights.sort();

@@ -15,6 +15,11 @@ pub trait Corpus: Send + Sync {
     /// Reports that a sample failed its hash. Returns the error, which names the file or object.
     fn changed(&self, label: &Label) -> ReadError;
 
+    /// Overwrites any copy of the sample that this machine has staged.
+    fn erase_copy(&self, _sample: SampleId) -> Result<(), ReadError> {
+        Ok(())
+    }
+
     /// How many threads are worth keeping in [`read_at`](Self::read_at).
     fn useful_concurrency(&self) -> usize;
 

@@ -79,6 +79,9 @@ pub struct SenderConfig {
     pub memory: Memory,
 }
 
+/// Is told the settings with each new goal, and the serial of the release that the goal is for.
+pub type OnGoal = Box<dyn Fn(&JobSpec, u64)>;
+
 pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
@@ -89,6 +92,7 @@ pub struct Sender {
     master: MasterLink,
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
+    on_goal: OnGoal,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
     pool: Box<dyn TaskPool>,
@@ -120,6 +124,7 @@ impl Sender {
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             spec: None,
+            on_goal: Box::new(|_, _| ()),
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
@@ -134,6 +139,11 @@ impl Sender {
             stream_bytes: 0,
             last_report: SenderReport::default(),
         }
+    }
+
+    /// For a corpus that must follow the job's changes.
+    pub fn call_on_goal(&mut self, on_goal: OnGoal) {
+        self.on_goal = on_goal;
     }
 
     /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
@@ -173,8 +183,9 @@ impl Sender {
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
             Order::Welcome { spec, link, .. } => {
-                let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
-                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
+                let is_our_corpus =
+                    spec.corpus == self.corpus && (spec.sizes == self.sizes || spec.grid.is_some());
+                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| !known.is_same_job(&spec)) {
                     return out
                         .fail("the master describes another job than this sender's manifest; restart both");
                 }
@@ -183,6 +194,7 @@ impl Sender {
                 }
                 self.transport.welcomed(now, &link);
                 self.last_report.address = None;
+                self.sizes.clone_from(&spec.sizes);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.stream.abandon();
@@ -193,6 +205,8 @@ impl Sender {
             }
             Order::StartGoal { goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
+                (self.on_goal)(spec, serial);
+                let spec = &*spec.as_of(serial);
                 let order_bytes = goal.early_start.map_or(0, |_| spec.reading_order_bytes(members.count()));
                 let needed_bytes =
                     spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);

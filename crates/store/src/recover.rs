@@ -91,6 +91,18 @@ impl Store {
         Ok(store)
     }
 
+    /// Makes a store that is not open another job's, whose samples must have the same ids. A crash meanwhile may lose
+    /// samples, but leaves a sound store of either job.
+    pub fn give_to(disk: &dyn Disk, job: JobId, worker_record: Vec<u8>) -> Result<(), OpenError> {
+        let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
+        let end = Index::new(disk.len(File::Index)?).space.end();
+        let retag = |slot, record| records.push((slot, record::IndexRecord { job: job_tag(job), ..record }));
+        Reader::new(disk).scan(end, retag).map_err(|_| OpenError::OtherJob)?;
+        disk.set_len(File::Index, 0).and_then(|()| disk.sync_all())?;
+        Header { job, worker_record, ..header }.write(disk)?;
+        Ok(index_file::write(disk, &[], &records)?)
+    }
+
     /// Holds each claim's sample, unless a later record has taken its id or its bytes. Returns the records
     /// of moves whose bytes were never written.
     fn adopt(&mut self, disk: &dyn Disk, claims: Vec<(u64, Held)>) -> Vec<Slot> {

@@ -142,6 +142,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         ToMaster::Init
         | ToMaster::ExcuseLedgers { .. }
         | ToMaster::ChangeMembers { .. }
+        | ToMaster::ChangeCorpus(_)
         | ToMaster::TakeIn { .. }
         | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
     }

@@ -111,6 +111,8 @@ pub enum ToMaster {
         #[serde(default)]
         force: bool,
     },
+    /// From an operator. Answered as `ChangeMembers` is.
+    ChangeCorpus(Box<reshuffle_plan::grid::CorpusChange>),
     /// A worker's answer to `Ping`.
     Pong { number: u64 },
     /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
@@ -187,6 +189,9 @@ pub struct WorkerInfo {
     pub folder_secret: u64,
     pub holder: HolderSummary,
     pub course: Course,
+    /// Its disk has the samples that an earlier job on the same corpus left.
+    #[serde(default)]
+    pub is_heir: bool,
     /// The addresses in its `--master`.
     pub masters: Vec<String>,
     /// The index of the one that it has dialled.

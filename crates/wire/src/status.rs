@@ -59,6 +59,18 @@ pub struct Status {
 }
 
 impl Status {
+    /// Numbers its epochs as trainers do, from the job's `--epoch-offset` on.
+    pub fn in_trainers_epochs(mut self) -> Self {
+        let offset = self.spec.as_ref().map_or(0, JobSpec::epoch_offset);
+        let asked = self.workers.iter_mut().map(|worker| &mut worker.asking);
+        for epoch in asked.chain(self.next.iter_mut().map(|next| &mut next.epoch)).chain([&mut self.epoch]) {
+            *epoch = epoch.and_then(|epoch| epoch.checked_sub(offset));
+        }
+        self.epochs.retain(|figures| figures.epoch >= offset);
+        self.epochs.iter_mut().for_each(|figures| figures.epoch -= offset);
+        self
+    }
+
     /// As [`with_run`], in all its advice.
     pub fn with_run(mut self, run: &str) -> Self {
         if let Some(next) = &mut self.next {

@@ -182,7 +182,7 @@ impl Cluster {
         let accepted = self.await_status(|_| true).and_then(|status| {
             let run = self.folder.path.display();
             ensure!(
-                status.spec.is_none_or(|it| it == spec),
+                status.spec.is_none_or(|it| it.is_same_job(&spec)),
                 "etcd has another job for {run}; put its corpus back, or give a new --dir"
             );
             Ok(())

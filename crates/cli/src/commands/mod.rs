@@ -1,7 +1,9 @@
 //! One module for each subcommand, with its flags and its `run`.
 
 pub mod bench;
+mod changing_corpus;
 pub mod check_network;
+pub mod corpus;
 pub mod credentials;
 pub mod demo;
 pub mod index;

@@ -7,7 +7,7 @@ use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::access::Role;
 
-use super::{node, sender_corpus::ManifestSearch};
+use super::{changing_corpus::ChangingCorpus, node, sender_corpus::ManifestSearch};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,7 +64,8 @@ pub fn run(args: Args) -> Result<()> {
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();
-    let reader = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
+    let reader = reshuffle_corpus::open(&corpus.location, manifest.clone(), &corpus.staging_path())?;
+    let (reader, on_goal) = ChangingCorpus::start(reader, manifest, corpus.staging_root.clone());
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
     let config =
@@ -72,6 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     let pool =
         SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool));
+    sender.call_on_goal(Box::new(on_goal));
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
         Some(digest) => start_again_with(digest, &search, &error),
         None => error,

@@ -1,18 +1,13 @@
-use std::{
-    io::{BufWriter, Write, stdout},
-    path::PathBuf,
-};
+use std::io::{BufWriter, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::Manifest;
 use reshuffle_plan::{
     Checkpoint, Epoch, JobId, Membership, Rest,
     grid::{Dealing, Grid},
 };
-use reshuffle_program::flags;
-use reshuffle_program::pinning::ManifestPlace;
+use reshuffle_program::{flags, job_corpus::JobManifests, pinning::ManifestPlace};
 
-use crate::run_argument::RunArgument;
+use crate::{keys, run_argument::RunArgument};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,19 +47,11 @@ pub fn run(args: Args) -> Result<()> {
         .spec
         .clone()
         .context("this master has never led, and knows of no job yet; give the leader")?;
-    let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
-    let own_manifests = args.run.own_manifests()?;
-    let path = own_manifests.into_iter().find(is_the_jobs);
-    let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
-    ensure!(
-        args.manifest.is_some() || !path.as_os_str().is_empty(),
-        "the master was given no corpus; give --manifest"
-    );
-    let place = args.manifest.unwrap_or(ManifestPlace::Path(path));
-    let manifest = place.open_existing()?;
-    ensure!(manifest.digest() == spec.corpus, "{place} is not this job's manifest; give --manifest");
+    let manifest = args.run.manifest(&status, spec, args.manifest)?;
 
-    let status = if args.members.is_some() { status } else { args.run.latest_after(status) };
+    let is_settled = args.members.is_some() && spec.grid.is_none();
+    let status = if is_settled { status } else { args.run.latest_after(status) };
+    let spec = status.spec.as_ref().unwrap_or(spec);
     ensure!(
         args.members.is_some() || status.run.is_some(),
         "this master has never led, so the job may have other members than it was started with; give the leader, or --members"
@@ -98,7 +85,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         (Some(epoch), _) if spec.grid.is_some() => {
             let (grid, dealing) = (Grid::new(spec), Dealing::new(spec, &members));
-            let order = grid.order(epoch);
+            let order =
+                grid.order(epoch.checked_add(spec.epoch_offset()).context("no job has such an --epoch")?);
             order.slice(dealing.readers(worker), args.from_step.unwrap_or(0)).map(|it| it.sample).collect()
         }
         (Some(epoch), Some(checkpoint)) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
@@ -106,9 +94,10 @@ pub fn run(args: Args) -> Result<()> {
             reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
         }
     };
+    let manifests = JobManifests::of(manifest, spec)?;
     let mut out = BufWriter::new(stdout().lock());
     for sample in slice {
-        writeln!(out, "{}", json_string(&manifest.label(sample)?.key))?;
+        writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;
     }
     Ok(out.flush()?)
 }
@@ -121,23 +110,4 @@ fn checkpoint_of(job: JobId, text: &str) -> Result<Checkpoint> {
         "the checkpoint is of another job than this one, {job}; give that job's folder"
     );
     stages.parse().context("invalid value for --checkpoint")
-}
-
-/// Quotes a key. Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.
-fn json_string(key: &[u8]) -> String {
-    let mut text = String::from('"');
-    for chunk in key.utf8_chunks() {
-        let quoted = serde_json::Value::from(chunk.valid()).to_string();
-        text.push_str(&quoted[1..quoted.len() - 1]);
-        text.extend(chunk.invalid().iter().map(|byte| format!("\\udc{byte:02x}")));
-    }
-    text + "\""
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn odd_keys_stay_on_one_line() {
-        assert_eq!(super::json_string(b"a\n\"b\xff"), r#""a\n\"b\udcff""#);
-    }
 }

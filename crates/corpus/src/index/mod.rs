@@ -25,7 +25,7 @@ use std::{
 
 pub use given::{Strays, check_files};
 pub use options::IndexOptions;
-pub use recover::index_the_oldest;
+pub use recover::{index_new_files, index_the_oldest};
 use reshuffle_folder::refuse_planted;
 
 use crate::{

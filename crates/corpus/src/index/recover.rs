@@ -1,14 +1,22 @@
 //! Makes a job's manifest again from a corpus that has grown since.
 
-use std::path::Path;
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
 
-use super::{IndexOptions, indexed_file::IndexedFile, open_or_make};
+use super::{
+    IndexOptions,
+    indexed_file::{ByPath, IndexedFile},
+    open_or_make,
+};
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     manifest::{Origin, beside},
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{self, Patience, Storage},
+    source::{self, Patience, Source, Storage},
 };
 
 /// Indexes the oldest files that hold so many `samples`, validation included. Times may mislead, so the caller must
@@ -32,18 +40,63 @@ pub fn index_the_oldest(
     if whole.sizes().all_samples() <= samples {
         return Ok(whole);
     }
-    let files = IndexedFile::all_in(&whole, indexed)?.into_values().collect();
-    let dated = |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.len()));
-    let mut files = on_threads(source.useful_concurrency(), files, dated)?;
-    files.sort_unstable();
-    let mut count = 0;
-    for (_, path, more) in files {
-        count += more;
-        if count > samples as usize {
-            options.left_out.insert(path);
-        }
-    }
+    options.left_out = all_but_the_oldest(&*source, IndexedFile::all_in(&whole, indexed)?, samples)?;
     let meter = ProgressMeter::new(progress);
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
     super::files::index(&*source, Some(whole), manifest_path, &options, &meter)
+}
+
+/// Indexes the files that none of the `earlier` manifests has: all, or the oldest that hold so many `samples`. The
+/// manifest of all files stays at `whole_path`, and this one goes to the `place` for its digest.
+pub fn index_new_files(
+    location: &Location,
+    whole_path: &Path,
+    mut options: IndexOptions,
+    earlier: &[&Manifest],
+    samples: Option<u64>,
+    place: impl Fn([u8; 32]) -> PathBuf,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let (meter, draft_path) = (ProgressMeter::new(progress), beside(whole_path, ".part"));
+    let failed = CorpusError::writing(&draft_path);
+    let _lock = meter.lock(&beside(&draft_path, ".lock")).map_err(&failed)?;
+    let whole = open_or_make(location, whole_path, &options, progress)?;
+    match (source::connect(location, Patience::Waits)?, whole.origin()) {
+        (Storage::Files(source), Origin::Files(indexed)) => {
+            let mut new = IndexedFile::all_in(&whole, indexed)?;
+            for manifest in earlier {
+                if let Origin::Files(files) = manifest.origin() {
+                    options.left_out.extend(IndexedFile::all_in(manifest, files)?.into_keys());
+                }
+            }
+            new.retain(|path, _| !options.left_out.contains(path));
+            if let Some(samples) = samples {
+                options.left_out.extend(all_but_the_oldest(&*source, new, samples)?);
+            }
+            super::files::index(&*source, Some(whole), &draft_path, &options, &meter)?;
+        }
+        _ if earlier.is_empty() => _ = reshuffle_folder::copy(whole_path, &draft_path).map_err(&failed)?,
+        _ => return Err(CorpusError::Empty { corpus: location.to_string() }),
+    }
+    let path = place(Manifest::open(&draft_path)?.digest());
+    fs::rename(&draft_path, &path).map_err(&failed)?;
+    Manifest::open(&path)
+}
+
+/// The paths of the files that are newer than those which hold so many samples.
+fn all_but_the_oldest(
+    source: &dyn Source,
+    files: ByPath,
+    samples: u64,
+) -> Result<BTreeSet<Vec<u8>>, CorpusError> {
+    let dated =
+        |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.len() as u64));
+    let mut files = on_threads(source.useful_concurrency(), files.into_values().collect(), dated)?;
+    files.sort_unstable();
+    let mut count = 0;
+    let newer = files.into_iter().filter(|&(_, _, more)| {
+        count += more;
+        count > samples
+    });
+    Ok(newer.map(|(_, path, _)| path).collect())
 }

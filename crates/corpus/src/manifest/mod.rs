@@ -12,7 +12,8 @@ mod write;
 pub(crate) use format::{
     Entry, FIRST_VERSION, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION,
 };
-pub(crate) use parts::{Part, key_under, locate, write_mixture};
+pub(crate) use parts::{Part, write_mixture};
+pub use parts::{key_under, locate};
 pub use read::Manifest;
 pub use shared::SharedManifest;
 pub(crate) use write::{Draft, beside};

@@ -65,6 +65,11 @@ impl Corpus for Joined {
         self.unjoin(label).map_or_else(|error| error, |(corpus, label)| corpus.changed(&label))
     }
 
+    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
+        let (member, own_id) = self.locate(sample)?;
+        self.members[member].corpus.erase_copy(own_id)
+    }
+
     fn useful_concurrency(&self) -> usize {
         self.members.iter().map(|member| member.corpus.useful_concurrency()).max().unwrap_or(1)
     }

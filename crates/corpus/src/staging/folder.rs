@@ -4,7 +4,8 @@ use std::{
     fs,
     io::{self, ErrorKind},
     mem,
-    os::fd::AsRawFd,
+    ops::Range,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
 };
 
@@ -42,6 +43,24 @@ impl StagingFolder {
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
     pub fn holds(&self, copy: &StagedCopy) -> bool {
         copy.bytes == 0 || fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
+    }
+
+    /// Durably overwrites part of a copy with zeros, unless the copy is missing or that has been done.
+    pub fn erase(&self, copy: &StagedCopy, range: Range<u64>) -> Result<(), CorpusError> {
+        let (path, zeros) = (self.path_of(copy), vec![0; (range.end - range.start).min(1 << 20) as usize]);
+        let erase = || {
+            let (file, mut found) =
+                (reshuffle_folder::no_follow().read(true).write(true).open(&path)?, zeros.clone());
+            for offset in range.clone().step_by(zeros.len().max(1)) {
+                let bytes = zeros.len().min((range.end - offset) as usize);
+                if file.read_exact_at(&mut found[..bytes], offset).is_ok() && found[..bytes] != zeros[..bytes]
+                {
+                    file.write_all_at(&zeros[..bytes], offset).and_then(|()| file.sync_data())?;
+                }
+            }
+            io::Result::Ok(())
+        };
+        if path.exists() { erase().map_err(CorpusError::writing(&path)) } else { Ok(()) }
     }
 
     /// Keeps other users from the samples, which earlier versions left open to them.

@@ -210,7 +210,8 @@ impl Director {
         let state = &self.state;
         let workers = state.roster.members.count();
         let has_peers = self.log.link.peers.is_some();
-        if has_peers && self.begins_from_whole_slices() {
+        let is_inherited = state.release.is_none() && self.members().any(|(_, slot)| slot.is_heir);
+        if has_peers && (is_inherited || self.begins_from_whole_slices()) {
             Stream::Exchange
         } else if checkpoint.is_some() {
             Stream::Rest

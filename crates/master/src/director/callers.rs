@@ -70,6 +70,8 @@ pub struct WorkerSlot {
     pub was_turned_away: bool,
     /// As of its last hello.
     pub course: Option<Course>,
+    /// It has the samples that an earlier job left.
+    pub is_heir: bool,
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed what it reports.
     pub report: Option<WorkerReport>,
@@ -167,6 +169,7 @@ impl WorkerSlot {
             silent_since: now,
             was_turned_away: false,
             course: None,
+            is_heir: false,
             report: None,
             needs: None,
             checkpoint: None,

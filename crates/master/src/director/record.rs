@@ -10,7 +10,10 @@ use reshuffle_wire::{
     status::EventKind,
 };
 
-use super::{Director, Phase, callers::WorkerSlot};
+use super::{
+    Director, Phase,
+    callers::{NodeKind, WorkerSlot},
+};
 
 /// What the current record says, beside the roster and the release.
 pub struct Founded {
@@ -31,7 +34,20 @@ impl Founded {
 impl Director {
     /// Goes on by a record that this master has committed. `by` says who has changed the members, if they differ.
     pub fn take_commit(&mut self, now: Time, record: &JobRecord, by: &str, is_release: bool) {
-        if self.job.replace(Founded::of(record)).is_none() {
+        let (spec, old_spec) =
+            (&record.payload.spec, self.job.replace(Founded::of(record)).map(|it| it.spec));
+        if old_spec.as_ref().is_some_and(|old| **old != *spec) {
+            // Workers read the settings in the record, but senders only in a welcome.
+            let senders = self.nodes.values_mut().filter(|node| matches!(node.kind, NodeKind::Sender(_)));
+            senders.for_each(|sender| sender.told.welcome = false);
+            self.log.note_as(
+                &self.state,
+                EventKind::Membership,
+                now,
+                "the corpus or its order has changed".into(),
+            );
+        }
+        if old_spec.is_none_or(|old| old.order_id() != spec.order_id()) {
             // The job has just been founded, so these are left from another.
             (self.log.epochs, self.log.course) = Default::default();
         }

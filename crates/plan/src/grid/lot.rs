@@ -37,6 +37,8 @@ pub struct Lot {
     content: Content,
     runs: Vec<Run>,
     bands: u32,
+    /// Sorted. They are holes too.
+    dropped: Vec<SampleId>,
 }
 
 /// What a lot holds, and when it is read.
@@ -93,7 +95,13 @@ impl Lot {
         assert_eq!(rows, content.rows(readers));
         let key = RandomKey::new(seed, "grid").with(content.ids.start);
         let (of_readers, of_places) = (Permutation::new(key, readers), Permutation::new(key, rows * readers));
-        Self { key, readers, of_readers, first_band, of_places, content, runs, bands }
+        Self { key, readers, of_readers, first_band, of_places, content, runs, bands, dropped: Vec::new() }
+    }
+
+    /// Makes holes of those that are its own.
+    pub(super) fn drop_samples(&mut self, samples: impl Iterator<Item = SampleId>) {
+        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(sample)));
+        self.dropped.sort_unstable();
     }
 
     pub fn content(&self) -> &Content {
@@ -125,7 +133,8 @@ impl Lot {
     pub(super) fn sample_at(&self, tick: Tick, Place(place): Place) -> Option<SampleId> {
         let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
         let from_the_end = self.of_places.size() - rank;
-        self.content.ids.end.checked_sub(from_the_end.into()).filter(|id| self.content.ids.contains(id))
+        let sample = self.content.ids.end.checked_sub(from_the_end.into());
+        sample.filter(|id| self.content.ids.contains(id) && self.dropped.binary_search(id).is_err())
     }
 
     pub(super) fn place_of(&self, tick: Tick, sample: SampleId) -> Place {

@@ -10,6 +10,7 @@
 //! | step | the next sample of every reader | `order` |
 
 mod band;
+mod changes;
 mod choice;
 mod dealing;
 mod lot;
@@ -25,6 +26,7 @@ use std::ops::Range;
 use self::choice::{Copies, Reading, Rows, share_disk};
 pub use self::{
     band::{Band, Braids},
+    changes::{Addition, CorpusChange, OrderKey, Removal},
     dealing::Dealing,
     lot::{Arrangement, Content, Lot},
     order::{Drawn, Order},
@@ -82,6 +84,9 @@ impl Grid {
                     Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
                 grid.add_lot(spec.seed, content, &sizes, copies[source]);
             }
+        }
+        for lot in &mut grid.lots {
+            lot.drop_samples(settings.dropped());
         }
         grid
     }

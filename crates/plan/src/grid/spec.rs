@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
+use super::{Addition, Removal};
 use crate::{Epoch, SampleId, SizeProfile};
 
 /// A source with more is cut into equal lots, so that a place within a lot has 32 bits.
@@ -22,6 +23,9 @@ pub struct GridSpec {
     pub epoch_offset: Epoch,
     /// In the order of their ids. Empty if the corpus is one source that is read once an epoch.
     pub sources: Vec<Source>,
+    /// One for each source that was added.
+    pub additions: Vec<Addition>,
+    pub removals: Vec<Removal>,
 }
 
 /// Consecutive ids, in rising order of size, that have one weight.
@@ -51,8 +55,19 @@ pub enum GridError {
     TooFewReaders { least: u64 },
     #[error("some epochs would have no sample at all; raise --repeat, or give fewer --readers")]
     EmptyEpochs,
-    #[error("the sources do not add up to the corpus")]
+    #[error(
+        "a job has at most {} sources, additions included, which must add up to its corpus",
+        GridSpec::MAX_SOURCES
+    )]
     Sources,
+    #[error("only a job with --readers can change its corpus; begin a new job")]
+    NoReaders,
+    #[error("samples cannot be added where there is a validation split; begin a new job")]
+    GrowthWithValidation,
+    #[error("that source has just been added to; repeat this")]
+    Overtaken,
+    #[error("a job can drop {} samples, and not all that it has; begin a new job", GridSpec::MAX_DROPPED)]
+    TooManyDropped,
     #[error(
         "each worker needs a reader, and --readers {readers} is fewer than {workers} workers; use fewer workers, or \
              begin a job with more readers"
@@ -71,7 +86,17 @@ impl GridSpec {
 
     /// The corpus as one source, in whole slices.
     pub fn new(readers: u32, order_seed: u64) -> Self {
-        Self { version: Self::VERSION, readers, rounds: 1, order_seed, epoch_offset: 0, sources: Vec::new() }
+        let (sources, additions, removals) = Default::default();
+        Self {
+            version: Self::VERSION,
+            readers,
+            rounds: 1,
+            order_seed,
+            epoch_offset: 0,
+            sources,
+            additions,
+            removals,
+        }
     }
 
     /// Fails unless it is safe to plan with.
@@ -87,6 +112,9 @@ impl GridSpec {
             && sources.iter().all(|(it, _)| (1..=sizes.samples()).contains(&it.samples))
             && total(&|it| it.samples) == sizes.samples();
         require(is_sound, GridError::Sources)?;
+        let dropped = self.dropped().count();
+        let may_drop = dropped <= Self::MAX_DROPPED && (dropped as u64) < sizes.samples();
+        require(may_drop && self.dropped().all(|id| id < sizes.samples()), GridError::TooManyDropped)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;
         let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {
@@ -131,7 +159,8 @@ impl GridSpec {
         for number in [self.version, self.readers, self.rounds] {
             hasher.update(&number.to_le_bytes());
         }
-        for source in self.sources.iter().filter(|it| it.added_at.is_none()) {
+        // A corpus of one source is listed, with no name, only once another is added.
+        for source in self.sources.iter().filter(|it| it.added_at.is_none() && !it.name.is_empty()) {
             hasher.update(&source.samples.to_le_bytes()).update(&source.weight.0.to_le_bytes());
         }
     }

@@ -20,6 +20,7 @@ use crate::commands::node::CorpusFlags;
 pub struct GivenFlags {
     seed: bool,
     spare: bool,
+    order: bool,
 }
 
 impl GivenFlags {
@@ -30,6 +31,7 @@ impl GivenFlags {
             spare: (self.spare || !is_named).then_some(job.spare),
             scheme: job.scheme,
             grid: Some(job.grid.key()).filter(|key| key.is_some() || !is_named),
+            order: (self.order || !is_named).then(|| job.grid.order(job.seed)),
             corpus: None,
         }
     }
@@ -38,7 +40,9 @@ impl GivenFlags {
 impl clap::FromArgMatches for GivenFlags {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let is_given = |flag| matches.value_source(flag) != Some(ValueSource::DefaultValue);
-        Ok(Self { seed: is_given("seed"), spare: is_given("spare") })
+        let has = |flag| matches.contains_id(flag);
+        let order = has("order_seed") || has("epoch_offset") || has("readers") && is_given("seed");
+        Ok(Self { seed: is_given("seed"), spare: is_given("spare"), order })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {

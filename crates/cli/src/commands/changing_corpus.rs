@@ -1,0 +1,181 @@
+//! A sender's corpus as its job changes it. A thread opens the sources that are added, and erases the staged copies of
+//! samples that are dropped.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc, RwLock,
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use reshuffle_corpus::{Joined, Manifest, Member};
+use reshuffle_plan::{JobSpec, Label, SampleId};
+use reshuffle_program::job_corpus::JobManifests;
+use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus};
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub struct ChangingCorpus(RwLock<Arc<State>>);
+
+#[derive(Clone)]
+struct State {
+    corpus: Arc<dyn Corpus>,
+    /// The ids from here on are of sources that are not open yet.
+    samples: u64,
+    /// Why they are not, if an attempt has failed.
+    problem: Option<String>,
+    /// Sorted. To read one would look like damage, and stage it again.
+    erased: Vec<SampleId>,
+}
+
+/// The job's settings, and the serial of the release that the link works towards.
+type Goal = (JobSpec, u64);
+
+impl ChangingCorpus {
+    /// Also returns what to call with each new goal.
+    pub fn start(
+        first: Arc<dyn Corpus>,
+        manifest: Manifest,
+        staging_root: Option<PathBuf>,
+    ) -> (Arc<Self>, impl Fn(&JobSpec, u64)) {
+        let samples = manifest.sizes().all_samples();
+        let state = State { corpus: first.clone(), samples, problem: None, erased: Vec::new() };
+        let (shared, (tell, goals)) = (Arc::new(Self(RwLock::new(state.into()))), mpsc::channel());
+        let manifests = JobManifests::new(manifest);
+        let follower = Follower { shared: shared.clone(), first, manifests, staging_root, open: Vec::new() };
+        let span = tracing::Span::current();
+        thread::spawn(move || span.in_scope(|| follower.run(&goals)));
+        let on_goal = move |spec: &JobSpec, serial| {
+            if spec.grid.is_some() {
+                _ = tell.send((spec.clone(), serial));
+            }
+        };
+        (shared, on_goal)
+    }
+
+    fn state(&self) -> Arc<State> {
+        self.0.read().expect("no holder panics").clone()
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(Arc::make_mut(&mut self.0.write().expect("no holder panics")));
+    }
+}
+
+impl Corpus for ChangingCorpus {
+    fn digest(&self) -> [u8; 32] {
+        self.state().corpus.digest()
+    }
+
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
+        let state = self.state();
+        match &state.problem {
+            _ if state.erased.binary_search(&sample).is_ok() => Err(ReadError::new(
+                Recovery::Retry,
+                "a trainer reads a sample that was dropped; ask for the next epoch",
+            )),
+            _ if sample < state.samples => state.corpus.label(sample),
+            Some(problem) => Err(ReadError::new(Recovery::Operator, problem)),
+            None => Err(ReadError::new(
+                Recovery::Retry,
+                "a source that was added is being indexed; wait for that",
+            )),
+        }
+    }
+
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        self.state().corpus.read_at(label, offset, into)
+    }
+
+    fn changed(&self, label: &Label) -> ReadError {
+        self.state().corpus.changed(label)
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        self.state().corpus.useful_concurrency()
+    }
+
+    fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        self.state().corpus.remote().is_some().then_some(self)
+    }
+}
+
+impl RemoteCorpus for ChangingCorpus {
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        let state = self.state();
+        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < state.samples)) {
+            Some(remote) => remote.read_ahead(samples, done),
+            None => {
+                let later =
+                    |_| Err(ReadError::new(Recovery::Retry, "a source is being added; wait for that"));
+                done(samples.iter().map(later).collect());
+            }
+        }
+    }
+}
+
+struct Follower {
+    shared: Arc<ChangingCorpus>,
+    first: Arc<dyn Corpus>,
+    manifests: JobManifests,
+    staging_root: Option<PathBuf>,
+    /// The names and digests of the added sources that are open.
+    open: Vec<(String, [u8; 32])>,
+}
+
+impl Follower {
+    fn run(mut self, goals: &Receiver<Goal>) {
+        let (mut goal, mut pause) = (None, Duration::MAX);
+        loop {
+            match goals.recv_timeout(pause) {
+                Ok(next) => goal = Some(goals.try_iter().last().unwrap_or(next)),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            let (Some((spec, serial)), began) = (&goal, Instant::now()) else { continue };
+            let outcome = self.open_additions(spec).and(self.erase_dropped(spec, *serial));
+            let problem = outcome.err().map(|error| format!("{error:#}"));
+            if let Some(line) = problem.as_ref().filter(|_| problem != self.shared.state().problem) {
+                tracing::warn!("{line}");
+            }
+            pause = if problem.is_some() { TRY_AGAIN_AFTER.max(began.elapsed()) } else { Duration::MAX };
+            self.shared.update(|state| state.problem = problem);
+        }
+    }
+
+    fn open_additions(&mut self, spec: &JobSpec) -> Result<()> {
+        self.manifests.catch_up_with(spec)?;
+        let (first, added) = (self.manifests.first(), self.manifests.added());
+        let wanted = Vec::from_iter(added.iter().map(|it| (it.name.clone(), it.manifest.digest())));
+        if wanted == self.open {
+            return Ok(());
+        }
+        let mut members =
+            vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.first.clone() }];
+        for source in added {
+            let (manifest, staging) = (&source.manifest, source.staging_path(self.staging_root.clone()));
+            let corpus = reshuffle_corpus::open(&source.corpus.location, manifest.clone(), &staging)?;
+            members.push(Member { name: Some(source.name.clone()), sizes: manifest.sizes().clone(), corpus });
+        }
+        let samples = members.iter().map(|member| member.sizes.all_samples()).sum();
+        let corpus = Arc::new(Joined::new(first.digest(), members));
+        self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
+        self.open = wanted;
+        Ok(())
+    }
+
+    /// Those that the last release was made without. It is done for each goal, since a copy may have been staged again.
+    fn erase_dropped(&self, spec: &JobSpec, serial: u64) -> Result<()> {
+        let released = spec.as_of(serial.saturating_sub(1));
+        let mut erased = Vec::from_iter(released.grid.iter().flat_map(|grid| grid.dropped()));
+        erased.sort_unstable();
+        self.shared.update(|state| state.erased = erased);
+        let state = self.shared.state();
+        let mut open = state.erased.iter().filter(|&&sample| sample < state.samples);
+        Ok(open.try_for_each(|&sample| state.corpus.erase_copy(sample))?)
+    }
+}

@@ -1,0 +1,182 @@
+//! Adds samples to a running job that has readers, or takes some out. Each change is a ballot.
+
+use std::{
+    collections::HashMap,
+    fs,
+    io::{Write, stdout},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use reshuffle_corpus::{CorpusError, Location, NamedSource, Selection, Sources};
+use reshuffle_plan::{
+    Epoch, JobSpec, SampleId,
+    grid::{Addition, CorpusChange, GridError, GridSpec, Weight},
+};
+use reshuffle_program::{
+    corpus::{SelectionFlags, named_source},
+    job_corpus::JobManifests,
+    pinning::ManifestPlace,
+    readers::weight_of_source,
+};
+use reshuffle_wire::control::ToMaster;
+
+use crate::{keys, run_argument::RunArgument};
+
+#[derive(clap::Args)]
+#[command(mut_arg("source", |flag| flag.hide(true)))]
+pub struct Args {
+    #[command(flatten)]
+    run: RunArgument,
+    /// Whether samples join or leave
+    change: Change,
+    /// With add: a new source, or one that has new files. Every sender must be able to read it
+    #[arg(id = "corpus", value_name = "NAME=PATH_OR_URL", required_if_eq("change", "add"))]
+    #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
+    addition: Option<NamedSource>,
+    /// With drop: a file with one key a line, bare or as `reshuffle slice` prints it
+    #[arg(long, value_name = "FILE", required_if_eq("change", "drop"), conflicts_with = "corpus")]
+    keys: Option<PathBuf>,
+    /// With add: read it so many times an epoch [default: as the source is read already; else 1]
+    #[arg(long, value_name = "NAME=W", value_parser = weight_of_source)]
+    repeat: Vec<(String, Weight)>,
+    /// The manifest that the job began with [default: where the master has it]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
+    /// Print only {"from_epoch": T}, the first epoch that has the change
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    selection: SelectionFlags,
+}
+
+/// The job before the change.
+struct Job {
+    spec: JobSpec,
+    grid: GridSpec,
+    manifests: JobManifests,
+    /// Where its master has the corpus.
+    location: String,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let status = args.run.ask(&ToMaster::AskStatus)?;
+    let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
+    let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
+    let manifests = JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &spec)?;
+    let job = Job { spec, grid, manifests, location: status.corpus.location };
+    let (from_epoch, what) = match (&args.addition, &args.keys) {
+        (Some(source), _) => args.add(&job, source)?,
+        (None, keys) => args.drop(&job, keys.as_deref().context("give --keys")?)?,
+    };
+    if !args.json {
+        eprintln!("{what}");
+    }
+    Ok(writeln!(stdout(), r#"{{"from_epoch": {}}}"#, from_epoch.saturating_sub(job.grid.epoch_offset))?)
+}
+
+impl Args {
+    fn add(&self, job: &Job, source: &NamedSource) -> Result<(Epoch, String)> {
+        let name = source.name();
+        let mut corpus = self.selection.of_one(source.clone())?;
+        let sources = job.grid.sources_of(&job.spec.sizes);
+        let is_here = |number: usize| job.location_of(number).is_some_and(|it| it == corpus.location);
+        let is_extended = |&number: &usize| sources[number].0.name == name || is_here(number);
+        let extends = Vec::from_iter((0..sources.len()).filter(is_extended));
+        let earlier =
+            extends.last().and_then(|&last| Some((&sources[last].0, job.manifests.of_sources().nth(last)?)));
+        if let Some(elsewhere) =
+            extends.iter().filter(|&&it| !is_here(it)).find_map(|&it| job.location_of(it))
+        {
+            bail!(
+                "the job's source {name} is at {elsewhere}; give that place for its new files, or another name"
+            );
+        }
+        if let Some((_, manifest)) = earlier.filter(|_| corpus.selection == Selection::default()) {
+            corpus.selection = manifest.selection();
+        }
+        let is_known = |other: &String| other == name || sources.iter().any(|(it, _)| it.name == *other);
+        if let Some((other, _)) = self.repeat.iter().find(|(other, _)| !is_known(other)) {
+            bail!("--repeat names {other:?}, which is no source; correct the name");
+        }
+        let given = self.repeat.iter().find(|it| it.0 == name).map(|&(_, weight)| weight);
+        let weight = given.or(earlier.map(|(source, _)| source.weight)).unwrap_or(Weight::ONE);
+
+        let manifest = match (job.manifests.index(&corpus, &extends, None), earlier) {
+            // The request is being repeated. Its first ballot may not have passed, so it is put again.
+            (Err(CorpusError::Empty { .. }), Some((it, manifest)))
+                if it.added_at.is_some() && it.name == name =>
+            {
+                manifest.clone()
+            }
+            (Err(CorpusError::Empty { .. }), Some(_)) => {
+                bail!("{} has no file that is new to the job", corpus.location)
+            }
+            (outcome, _) => outcome?,
+        };
+        let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
+        let addition = Addition { digest, samples: sizes.samples(), flags: corpus.to_args()?, extends };
+        let what = format!("added {} samples as {name}", sizes.samples());
+        let grid = self.put(CorpusChange::Add {
+            name: name.into(),
+            weight,
+            sizes,
+            addition,
+            sources_before: sources.len(),
+        })?;
+        let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
+        Ok((
+            added
+                .and_then(|(source, _)| source.added_at)
+                .context("the master has lost the change; repeat it")?,
+            what,
+        ))
+    }
+
+    fn drop(&self, job: &Job, path: &Path) -> Result<(Epoch, String)> {
+        let text = fs::read(path).with_context(|| format!("cannot read --keys {}", path.display()))?;
+        let listed = keys::parse_lines(&text).with_context(|| format!("--keys {}", path.display()))?;
+        ensure!(!listed.is_empty(), "{} has no keys; write one on each line", path.display());
+        let (mut found, mut samples) = (HashMap::new(), Vec::<SampleId>::new());
+        found.extend(listed.iter().map(|key| (&key[..], false)));
+        for sample in 0..job.spec.sizes.samples() {
+            if let Some(is_found) = found.get_mut(&job.manifests.label(sample)?.key[..]) {
+                *is_found = true;
+                samples.push(sample);
+            }
+        }
+        if let Some(unknown) = listed.iter().find(|key| !found[&key[..]]) {
+            bail!(
+                "the job trains on no sample {}, so nothing was dropped; correct --keys",
+                keys::quoted(unknown)
+            );
+        }
+        let grid = self.put(CorpusChange::Drop(samples.clone()))?;
+        let last =
+            grid.removals.iter().rfind(|it| it.samples.iter().any(|id| samples.binary_search(id).is_ok()));
+        let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
+        Ok((from_epoch, format!("dropped {} samples", samples.len())))
+    }
+
+    /// Returns once the ballot has passed.
+    fn put(&self, change: CorpusChange) -> Result<GridSpec> {
+        let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
+        status.spec.and_then(|spec| spec.grid).context("the master has lost the job; repeat this")
+    }
+}
+
+impl Job {
+    /// Absent if the master was given no corpus.
+    fn location_of(&self, source: usize) -> Option<Location> {
+        let first_sources = self.manifests.of_sources().count() - self.manifests.added().len();
+        if let Some(added) = source.checked_sub(first_sources) {
+            return Some(self.manifests.added().get(added)?.corpus.location.clone());
+        }
+        let nth = |sources: &Sources| Some(sources.iter().nth(source)?.location.clone());
+        match self.location.parse().ok()? {
+            Location::Mixture(sources) => nth(&sources),
+            whole => Some(whole),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What can change in a job that has readers: its sources grow, samples are dropped, or a second job takes the disks.
+//! None of it changes the job's id, nor the reader of any other sample.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::{GridError, GridSpec, Source, Weight};
+use crate::{Epoch, JobSpec, SampleId, SizeProfile};
+
+/// How a sender comes by a source that was added.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addition {
+    /// Of its manifest.
+    pub digest: [u8; 32],
+    pub samples: u64,
+    /// `--corpus`, and the flags that select its samples.
+    pub flags: Vec<String>,
+    /// It has only the files that these earlier sources lack.
+    pub extends: Vec<usize>,
+}
+
+/// Samples that have become holes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// Of the last release that may have them. No later one does, whatever its epoch.
+    pub after_serial: u64,
+    /// The epoch after that release's.
+    pub from_epoch: Epoch,
+    /// Sorted.
+    pub samples: Vec<SampleId>,
+}
+
+/// What an operator asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CorpusChange {
+    /// `sources_before` is the number that the job had as the addition was worked out.
+    Add {
+        name: String,
+        weight: Weight,
+        sizes: SizeProfile,
+        addition: Addition,
+        sources_before: usize,
+    },
+    Drop(Vec<SampleId>),
+}
+
+/// `--order-seed` and `--epoch-offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderKey {
+    pub order_seed: u64,
+    pub epoch_offset: Epoch,
+}
+
+impl GridSpec {
+    /// Every worker saves the list with each ballot.
+    pub const MAX_DROPPED: usize = 100_000;
+
+    pub fn order_key(&self) -> OrderKey {
+        OrderKey { order_seed: self.order_seed, epoch_offset: self.epoch_offset }
+    }
+
+    pub fn dropped(&self) -> impl Iterator<Item = SampleId> {
+        self.removals.iter().flat_map(|removal| removal.samples.iter().copied())
+    }
+
+    /// The sources that were added, in order.
+    pub fn added(&self) -> impl Iterator<Item = (&Source, &Addition)> {
+        self.sources.iter().filter(|source| source.added_at.is_some()).zip(&self.additions)
+    }
+}
+
+impl JobSpec {
+    pub fn epoch_offset(&self) -> Epoch {
+        self.grid.as_ref().map_or(0, |grid| grid.epoch_offset)
+    }
+
+    pub fn has_changed_corpus(&self) -> bool {
+        self.grid.as_ref().is_some_and(|grid| !grid.additions.is_empty() || !grid.removals.is_empty())
+    }
+
+    /// Whether they differ at most by what can change.
+    pub fn is_same_job(&self, other: &Self) -> bool {
+        if self.grid.is_some() { self.id() == other.id() } else { self == other }
+    }
+
+    /// The spec that the release with this serial goes by. Trainers keep a slice, whatever is dropped meanwhile.
+    pub fn as_of(&self, serial: u64) -> Cow<'_, Self> {
+        let mut spec = Cow::Borrowed(self);
+        if self.grid.iter().flat_map(|grid| &grid.removals).any(|it| it.after_serial >= serial)
+            && let Some(grid) = &mut spec.to_mut().grid
+        {
+            grid.removals.retain(|removal| removal.after_serial < serial);
+        }
+        spec
+    }
+
+    /// With a change that follows the release of this serial and epoch, if there has been one. A change that has been
+    /// made already changes nothing, so that a request can be repeated.
+    pub fn changed(
+        &self,
+        change: &CorpusChange,
+        last_release: Option<(u64, Epoch)>,
+    ) -> Result<Self, GridError> {
+        let mut spec = self.clone();
+        let grid = spec.grid.as_mut().ok_or(GridError::NoReaders)?;
+        let (after_serial, from_epoch) =
+            last_release.map_or((0, grid.epoch_offset), |(serial, epoch)| (serial, epoch.saturating_add(1)));
+        match change.clone() {
+            CorpusChange::Add { name, weight, sizes, addition, sources_before } => {
+                if grid.added().any(|(source, it)| source.name == name && it.digest == addition.digest) {
+                    return Ok(spec);
+                }
+                if [&self.sizes, &sizes].iter().any(|sizes| !sizes.validation_ids().is_empty()) {
+                    return Err(GridError::GrowthWithValidation);
+                }
+                grid.sources = grid.sources_of(&self.sizes).into_iter().map(|(source, _)| source).collect();
+                if grid.sources.iter().skip(sources_before).any(|source| source.name == name) {
+                    return Err(GridError::Overtaken);
+                }
+                grid.sources.push(Source {
+                    name,
+                    samples: sizes.samples(),
+                    weight,
+                    added_at: Some(from_epoch),
+                });
+                grid.additions.push(addition);
+                spec.sizes = SizeProfile::joined([&self.sizes, &sizes]);
+            }
+            CorpusChange::Drop(mut samples) => {
+                samples.sort_unstable();
+                samples.dedup();
+                samples.retain(|id| grid.removals.iter().all(|it| it.samples.binary_search(id).is_err()));
+                grid.removals.extend((!samples.is_empty()).then_some(Removal {
+                    after_serial,
+                    from_epoch,
+                    samples,
+                }));
+            }
+        }
+        if !spec.sizes.is_valid() {
+            return Err(GridError::Sources);
+        }
+        grid.check(&spec.sizes)?;
+        Ok(spec)
+    }
+}

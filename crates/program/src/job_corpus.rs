@@ -1,0 +1,123 @@
+//! A job's corpus with the sources that were added to it since it began.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, key_under, locate};
+use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
+
+use crate::{corpus::CorpusSpec, indexing::with_progress};
+
+pub struct JobManifests {
+    /// The one that the job began with.
+    first: Manifest,
+    added: Vec<AddedSource>,
+}
+
+pub struct AddedSource {
+    pub name: String,
+    pub corpus: CorpusSpec,
+    pub manifest: Manifest,
+}
+
+impl AddedSource {
+    /// It has a folder of its own, since staging deletes the copies that its manifest does not list.
+    pub fn staging_path(&self, root: Option<PathBuf>) -> PathBuf {
+        let shared = CorpusSpec { staging_root: root, ..self.corpus.clone() }.staging_path();
+        shared.with_added_extension(suffix(self.manifest.digest()))
+    }
+}
+
+impl JobManifests {
+    pub fn new(first: Manifest) -> Self {
+        Self { first, added: Vec::new() }
+    }
+
+    pub fn of(first: Manifest, spec: &JobSpec) -> Result<Self> {
+        let mut manifests = Self::new(first);
+        manifests.catch_up_with(spec).map(|()| manifests)
+    }
+
+    /// Finds the manifests that it lacks in the cache, or else indexes their sources.
+    pub fn catch_up_with(&mut self, spec: &JobSpec) -> Result<()> {
+        let additions = || spec.grid.iter().flat_map(|grid| grid.added());
+        let pairs = self.added.iter().zip(additions());
+        let agreeing = pairs
+            .take_while(|(own, (source, it))| own.name == source.name && own.manifest.digest() == it.digest);
+        self.added.truncate(agreeing.count());
+        for (source, addition) in additions().skip(self.added.len()) {
+            let corpus = CorpusSpec::from_args(&addition.flags)?;
+            let manifest = self.find(&corpus, addition).with_context(|| format!("source {}", source.name))?;
+            self.added.push(AddedSource { name: source.name.clone(), corpus, manifest });
+        }
+        Ok(())
+    }
+
+    fn find(&self, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
+        let is_wanted = |manifest: &Manifest| manifest.digest() == addition.digest;
+        if let Some(cached) = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted) {
+            return Ok(cached);
+        }
+        let made = self.index(corpus, &addition.extends, Some(addition.samples))?;
+        ensure!(is_wanted(&made), "{} has other samples than were added; put them back", corpus.location);
+        Ok(made)
+    }
+
+    /// Indexes the files that these sources of the job lack: all, or the oldest that hold so many `samples`.
+    pub fn index(
+        &self,
+        corpus: &CorpusSpec,
+        extends: &[usize],
+        samples: Option<u64>,
+    ) -> Result<Manifest, CorpusError> {
+        let earlier = Vec::from_iter(extends.iter().filter_map(|&source| self.of_sources().nth(source)));
+        let options = IndexOptions { refresh: true, has_begun: samples.is_some(), ..corpus.index_options() };
+        let whole = corpus.default_manifest_path().with_added_extension("growing");
+        with_progress(|progress| {
+            let place = |digest| cached_path(corpus, digest);
+            reshuffle_corpus::index_new_files(
+                &corpus.location,
+                &whole,
+                options,
+                &earlier,
+                samples,
+                place,
+                progress,
+            )
+        })
+    }
+
+    /// One for each of the job's sources.
+    pub fn of_sources(&self) -> impl Iterator<Item = &Manifest> {
+        let parts = self.first.parts().iter().map(|part| &part.manifest);
+        let unnamed = (parts.len() == 0).then_some(&self.first);
+        parts.chain(unnamed).chain(self.added.iter().map(|source| &source.manifest))
+    }
+
+    pub fn first(&self) -> &Manifest {
+        &self.first
+    }
+
+    pub fn added(&self) -> &[AddedSource] {
+        &self.added
+    }
+
+    pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+        let beyond = sample.checked_sub(self.first.sizes().all_samples());
+        match beyond.and_then(|number| locate(self.added.iter().map(|it| it.manifest.sizes()), number)) {
+            None => self.first.label(sample),
+            Some((source, own_id)) => {
+                let AddedSource { name, manifest, .. } = &self.added[source];
+                manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own })
+            }
+        }
+    }
+}
+
+fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
+    corpus.default_manifest_path().with_added_extension(suffix(digest))
+}
+
+fn suffix(digest: [u8; 32]) -> String {
+    format!("added-{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
+}

@@ -1,0 +1,33 @@
+//! Handing a worker's disk on to a new job on the same corpus. Between peers, its first epoch is then an exchange.
+
+use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_store::{Disk, OpenError, Store};
+use reshuffle_wire::control::Release;
+use serde::{Deserialize, Serialize};
+
+use crate::WorkerRecord;
+
+/// Says which worker was left with which samples.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heritage {
+    /// Of the earlier job.
+    pub spec: JobSpec,
+    /// Its last.
+    pub release: Release,
+}
+
+/// Gives the samples of a worker that does not run to `job`, whose manifest has the digest `corpus`. All else that the
+/// worker knew is deleted. Returns false, and changes nothing, unless they are samples of that corpus.
+pub fn bequeath(disk: &dyn Disk, job: JobId, corpus: [u8; 32]) -> Result<bool, OpenError> {
+    let Some(WorkerRecord { holder, heritage, .. }) = WorkerRecord::read(disk)? else { return Ok(false) };
+    let decided = holder.record().map(|record| record.payload.clone());
+    if decided.as_ref().is_some_and(|it| it.spec.has_changed_corpus()) {
+        return Ok(false);
+    }
+    let own = decided.and_then(|it| Some(Heritage { release: it.release?, spec: it.spec }));
+    let heritage = own.or(heritage).filter(|heritage| heritage.spec.corpus == corpus);
+    if heritage.is_none() {
+        return Ok(false);
+    }
+    Store::give_to(disk, job, WorkerRecord { heritage, ..WorkerRecord::default() }.encode()).map(|()| true)
+}
