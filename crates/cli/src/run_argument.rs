@@ -9,13 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_launch::MachineFolder;
 use reshuffle_master::Saved;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::pinning::ManifestPlace;
-use reshuffle_program::{flags, security::SecurityFlags};
+use reshuffle_program::{flags, pinning::ManifestPlace, security::SecurityFlags};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},

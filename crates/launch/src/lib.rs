@@ -49,8 +49,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::Location;
-use reshuffle_plan::Membership;
-use reshuffle_program::{corpus::CorpusSpec, host, logging};
+use reshuffle_plan::{Epoch, Membership, grid::GridSpec};
+use reshuffle_program::{corpus::CorpusSpec, flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
@@ -104,7 +104,15 @@ impl Launch {
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
         let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
             let record = self.record_of(&start);
-            self.folder.begin(&record, self.args.launch_timeout)?;
+            self.folder.begin(
+                &record,
+                self.args.job.transport == Transport::Peers,
+                self.args.launch_timeout,
+            )?;
+            self.name_the_offset(|grid, next| {
+                let own = self.args.job.grid.order(self.args.job.seed);
+                own != grid.order_key() && own.epoch_offset != next
+            });
             recorded = Some(record);
             if let Some(manifest) = unkept {
                 self.keep(&manifest)?;
@@ -116,6 +124,7 @@ impl Launch {
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             has_begun = session.has_begun();
+            self.name_the_offset(|_, _| matches!(outcome, Ok(0)));
             outcome
         });
         let Meeting { mut attendee, head } = meeting;
@@ -137,6 +146,17 @@ impl Launch {
             return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
         }
         outcome
+    }
+
+    /// On a master's machine, says with which epoch the disks of a job with readers go on, if that `is_of_use`.
+    fn name_the_offset(&self, is_of_use: impl Fn(&GridSpec, Epoch) -> bool) {
+        let Some((spec, last)) = self.folder.last_epoch() else { return };
+        let next = last.saturating_add(1);
+        if spec.grid.is_some_and(|grid| is_of_use(&grid, next)) {
+            logging::notice(&format!(
+                "a job with another --order-seed begins where these disks stand if it has --epoch-offset {next}"
+            ));
+        }
     }
 
     /// No link can be followed to a corpus that is missing, so then the same line keeps the place that it had.

@@ -101,6 +101,12 @@ impl Launch {
         let means_a_job = earlier_jobs.iter().any(|it| self.request().is_for(it.job, it.origin.as_ref()));
         let cached = || Some((Manifest::open(&self.path_in_cache().filter(|_| !means_a_job)?).ok()?, true));
         let kept = self.stored_manifest(corpus, earlier_jobs, is_pinned)?.or_else(cached);
+        // The files of dropped samples may be gone, and new ones be the job's. Senders check each sample as they read it.
+        if let Some((kept, _)) = kept.as_ref().filter(|_| self.folder.has_changed_corpus())
+            && kept.selection() == corpus.selection
+        {
+            return Ok(kept.clone());
+        }
         let is_named = kept.as_ref().is_some_and(|(_, is_named)| *is_named);
         let outcome = match kept
             .map(|(kept, _)| pinning::resume(corpus, &kept, is_pinned || is_named).map(|()| kept))

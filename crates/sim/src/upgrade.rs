@@ -89,7 +89,7 @@ fn aged_disk(contents: &Snapshot, judge: &Judge) -> Snapshot {
     let disk = MemoryDisk::new();
     disk.restore(contents);
     if let (Ok(Some(header)), Ok(Some(saved))) = (Header::read(&disk), WorkerRecord::read(&disk)) {
-        let WorkerRecord { term, holder, course, discards, oldest_serial } = saved;
+        let WorkerRecord { term, holder, course, discards, oldest_serial, .. } = saved;
         let fields =
             judge.last_committed(&holder).map(|it| old_fields(it, term, &course, &discards, oldest_serial));
         let worker_record = fields.map(|fields| [compact(&OLD_VERSION), fields].concat()).unwrap_or_default();

@@ -100,10 +100,18 @@ pub(crate) fn write(disk: &dyn Disk, to_erase: &[Slot], records: &[(Slot, IndexR
 
 /// Zeroes these (offset, length) stretches. Does not sync.
 pub(crate) fn erase(disk: &dyn Disk, stretches: impl Iterator<Item = (u64, u64)>) -> io::Result<()> {
+    zero(disk, File::Index, stretches)
+}
+
+pub(crate) fn zero(
+    disk: &dyn Disk,
+    file: File,
+    stretches: impl Iterator<Item = (u64, u64)>,
+) -> io::Result<()> {
     let zeros = vec![0; RUN_BYTES as usize];
     for (start, len) in stretches {
         for offset in (start..start + len).step_by(zeros.len()) {
-            disk.write_at(File::Index, offset, &zeros[..RUN_BYTES.min(start + len - offset) as usize])?;
+            disk.write_at(file, offset, &zeros[..RUN_BYTES.min(start + len - offset) as usize])?;
         }
     }
     Ok(())

@@ -241,6 +241,12 @@ impl Store {
         (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
     }
 
+    /// A write that overwrites all free room with zeros, so that nothing is left of what has been removed.
+    pub fn begin_scrub(&mut self) -> WriteTask {
+        self.runs.close(&mut self.space);
+        WriteTask { to_zero: self.space.holes().collect(), ..self.begin_write_or_erasure() }
+    }
+
     /// After a failure, all that the write carried is dropped, and so are all drafts.
     pub fn finish_write(&mut self, written: Written) -> Result<(), DiskError> {
         assert!(mem::take(&mut self.is_writing), "no write was begun");

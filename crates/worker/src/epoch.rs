@@ -20,6 +20,7 @@ use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Mode, Readable, SampleCache},
+    heritage::Heritage,
     tasks::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
@@ -317,7 +318,12 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
+    pub fn take_directive(
+        &mut self,
+        record: Option<JobRecord>,
+        directive: &Directive,
+        mut must_plan_anew: bool,
+    ) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
         if let Some(JobRecord { number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
@@ -327,6 +333,10 @@ impl EpochState {
                     self.in_hand = InHand::Nothing;
                 }
             }
+            if payload.spec.order_id() != self.spec.order_id() {
+                self.target = None;
+            }
+            must_plan_anew |= mem::replace(&mut self.spec, payload.spec) != self.spec;
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -384,10 +394,11 @@ impl EpochState {
         self.target = Some(target);
     }
 
-    pub fn plan_if_due(&mut self, pool: &mut dyn DiskPool) {
+    pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: self.spec.clone(),
+            heritage: heritage.cloned(),
             worker: self.name.clone(),
             memory: self.memory,
             target: target.clone(),
@@ -492,6 +503,7 @@ impl EpochState {
         if mem::take(&mut self.has_new_release) {
             cache.distrust_hashes(now);
         }
+        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
         for sample in handed_over {
             cache.hand_over(sample);
@@ -510,7 +522,7 @@ impl EpochState {
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
-        let named = (self.spec.id(), release, &self.name);
+        let named = (self.spec.order_id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
         release.members.contains(&self.name).then(|| Lease(XxHash3_64::oneshot(&named).max(NO_LEASE.0 + 1)))
     }

@@ -24,6 +24,7 @@ use super::{
     cache::SampleCache,
     config::WorkerConfig,
     epoch::EpochState,
+    heritage::Heritage,
     job_record::{RecordKeeper, WorkerRecord},
     needs::NeedsReporter,
     receive::{Probe, Reading, Receiver},
@@ -58,6 +59,7 @@ pub struct Worker {
     record: RecordKeeper,
     /// As of the last goal that a master has set.
     course: Course,
+    heritage: Option<Heritage>,
     folder_secret: u64,
     seat: Seat,
     /// The last committed record that lists this process.
@@ -83,7 +85,7 @@ impl Worker {
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let name = identity.name.clone();
-        let WorkerRecord { term, holder, course, discards, oldest_serial } =
+        let WorkerRecord { term, holder, course, discards, oldest_serial, heritage } =
             WorkerRecord::read(disk)?.unwrap_or_default();
         let own_header = Header::read(disk)?.filter(|header| header.worker == name);
         let folder_secret = own_header.map_or(fresh_store_identity, |header| header.identity);
@@ -110,6 +112,7 @@ impl Worker {
             stops_waiting_at: None,
             record: RecordKeeper::new(holder),
             course,
+            heritage,
             folder_secret,
             listed_by: None,
             was_turned_away: false,
@@ -173,7 +176,8 @@ impl Worker {
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
             self.receiver.transport.probe(Probe::Queued, out);
         }
-        if *self.spec.get_or_insert_with(|| spec.clone()) != spec {
+        let has_other_samples = self.heritage.as_ref().is_some_and(|it| it.spec.corpus != spec.corpus);
+        if has_other_samples || !self.spec.get_or_insert_with(|| spec.clone()).is_same_job(&spec) {
             self.master.disown_job(now, OpenError::OtherJob.to_string(), out);
         }
     }
@@ -189,7 +193,11 @@ impl Worker {
 
     fn take_directive(&mut self, now: Time, directive: Directive, out: &mut Outbox) {
         let record = match directive.record.as_ref().map(|patch| self.record.learn(patch)) {
-            Some(Some(record)) if Some(&record.payload.spec) == self.spec.as_ref() => Some(record),
+            Some(Some(record))
+                if self.spec.as_ref().is_some_and(|spec| spec.is_same_job(&record.payload.spec)) =>
+            {
+                Some(record)
+            }
             Some(_) => return self.master.hang_up(now, out),
             None => None,
         };
@@ -225,6 +233,7 @@ impl Worker {
                 self.record.note_change();
             }
         }
+        self.heritage.take_if(|_| state.job.open_serial() > 1);
         if state.job.open_serial() != open_serial {
             self.receiver.peers.received_bytes = 0;
         }
@@ -333,6 +342,7 @@ impl Worker {
             term,
             holder,
             course: course.clone(),
+            heritage: self.heritage.clone(),
             discards: discards.clone(),
             oldest_serial,
         };
@@ -345,7 +355,7 @@ impl Worker {
                 return None;
             }
             state.aim_by_the_record();
-            state.plan_if_due(pool);
+            state.plan_if_due(self.heritage.as_ref(), pool);
             state.apply_plan(now, cache);
             return cache.poll(now, state.cache_mode(), pool);
         }
@@ -417,7 +427,7 @@ fn summary(state: &EpochState) -> JobSummary {
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),
         members: job.roster.members.clone(),
-        epoch: job.release.as_ref().map(|release| release.epoch),
+        epoch: job.release.as_ref().and_then(|release| release.epoch.checked_sub(state.spec.epoch_offset())),
         has_slice: state.leased().is_some(),
     }
 }
@@ -485,6 +495,7 @@ impl Machine for Worker {
                 folder_secret: self.folder_secret,
                 holder: HolderSummary::of(self.record.holder()),
                 course: self.course.clone(),
+                is_heir: self.heritage.is_some(),
                 was_turned_away: self.was_turned_away,
                 ..WorkerInfo::default()
             })

@@ -14,6 +14,7 @@ use reshuffle_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    heritage::Heritage,
     tasks::{DiskPool, Task},
     trainers::SavedDiscards,
 };
@@ -34,6 +35,8 @@ pub struct WorkerRecord {
     pub discards: SavedDiscards,
     /// Trainers have left the slices of all earlier releases. That stays true, however old this copy gets.
     pub oldest_serial: u64,
+    /// Until the first epoch is whole, if the disk was an earlier job's.
+    pub heritage: Option<Heritage>,
 }
 
 impl WorkerRecord {
@@ -45,7 +48,7 @@ impl WorkerRecord {
             VERSION => postcard::from_bytes::<Self>(fields).ok(),
             3 | 5 => legacy::worker_record(version, fields).map(|old| {
                 let OldWorkerRecord { term, holder, course, discards, oldest_serial } = old;
-                Self { term, holder, course, discards, oldest_serial }
+                Self { term, holder, course, discards, oldest_serial, heritage: None }
             }),
             found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
         };
@@ -54,7 +57,7 @@ impl WorkerRecord {
         Ok(saved.filter(|saved| saved.holder.record().is_none_or(fits)))
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail")
     }
 }

@@ -36,6 +36,7 @@ mod cache;
 mod config;
 mod epoch;
 mod event_loop;
+mod heritage;
 mod job_record;
 mod needs;
 mod receive;
@@ -53,3 +54,4 @@ pub use self::{
     job_record::WorkerRecord,
     tasks::{DiskPool, Done, InlinePool, MOST_WIDTH, Task},
 };
+pub use heritage::bequeath;

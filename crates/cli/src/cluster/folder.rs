@@ -142,7 +142,16 @@ impl RunFolder {
             return self.keep(&indexing::index(corpus, &ahead_of_time, &options)?);
         };
         let run = self.path.display();
+        let changed =
+            self.records().next().map(|record| record.spec).filter(|spec| spec.has_changed_corpus());
         let checked = match Manifest::open(&own) {
+            // The files of dropped samples may be gone, and new ones be the job's. Senders check each sample as they read it.
+            Ok(kept)
+                if first_corpus == corpus.to_string()
+                    && changed.is_some_and(|it| it.corpus == kept.digest()) =>
+            {
+                kept.check_selection(&spec.selection).map(|()| kept)
+            }
             // A start that was refused may have left one that is not the job's.
             Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
                 pinning::resume(spec, &kept, is_named).map(|()| kept)

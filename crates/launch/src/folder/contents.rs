@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use reshuffle_folder::belongs_to_another_user;
+use reshuffle_plan::JobId;
 use reshuffle_program::host;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header, OpenError};
@@ -23,6 +24,10 @@ pub struct Contents {
     pub released: Option<Released>,
     /// Absent unless the last launch may go on, and has left its record with the worker.
     pub vote: Option<Vote>,
+    /// The job that the worker's samples were handed on to, if it has yet to begin.
+    pub heir: Option<JobId>,
+    /// Samples have been added to the job, or dropped.
+    pub has_changed_corpus: bool,
 }
 
 impl Contents {
@@ -52,12 +57,15 @@ impl Contents {
             .map(|last| LastLaunch { recipe: last.recipe.clone().or(counted), ..last });
         let is_open =
             |it: &&JobRecord| last.as_ref().is_some_and(|last| last.may_go_on && last.id == it.number.launch);
+        let is_inherited = record.is_none() && kept.as_ref().is_some_and(|kept| kept.heritage.is_some());
+        let heir = header.as_ref().filter(|_| is_inherited).map(|header| header.job);
+        let has_changed_corpus = record.is_some_and(|record| record.payload.spec.has_changed_corpus());
         let vote = record.filter(is_open).zip(header).map(|(record, header)| Vote {
             folder: seat_of(header.identity, Incarnation(0)).folder,
             rank: RecordLabel::of(record).rank(),
             voters: record.open_lists().cloned().collect(),
         });
-        Self { released: record.and_then(last_release), vote, last }
+        Self { released: record.and_then(last_release), vote, last, heir, has_changed_corpus }
     }
 }
 

@@ -30,10 +30,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_folder::{Folder, copy, create_folder, overwrite};
+use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_program::{host, logging};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::access::Role;
+use reshuffle_worker::bequeath;
 
 use self::{
     claim::{Claim, LOCK, OLD_LOCK},
@@ -140,6 +142,17 @@ impl MachineFolder {
         self.contents.released.clone()
     }
 
+    pub fn has_changed_corpus(&self) -> bool {
+        self.contents.has_changed_corpus
+    }
+
+    /// The job's settings and its last epoch, if a master has left its record here.
+    pub fn last_epoch(&self) -> Option<(JobSpec, Epoch)> {
+        let saved = FileLedger::read(&self.node_dir(Role::Master)).ok()??;
+        let decided = &saved.holder.record()?.payload;
+        Some((decided.spec.clone(), decided.release.as_ref()?.epoch))
+    }
+
     pub fn vote(&self) -> Option<Vote> {
         self.contents.vote.clone()
     }
@@ -184,14 +197,14 @@ impl MachineFolder {
             && self.last_launch().is_some_and(|last| last.job.id != launch.job.id || last.id > launch.id)
     }
 
-    /// Records a new launch. Data that is in its way goes first.
-    pub fn begin(&self, launch: &LastLaunch, timeout: Duration) -> Result<()> {
+    /// Records a new launch. Data that is in its way goes first, but for samples that the new job `can_inherit`.
+    pub fn begin(&self, launch: &LastLaunch, can_inherit: bool, timeout: Duration) -> Result<()> {
         let (shown, is_in_the_way) = (self.path.display(), self.is_in_the_way_of(launch));
         self.adopt_if_resumed(launch).with_context(|| format!("cannot move the job's folder to {shown}"))?;
         unless_missing(fs::rename(self.path.join(OLD_LOCK), self.path.join(LOCK)))
             .with_context(|| format!("cannot write in {shown}"))?;
-        if is_in_the_way {
-            self.remove_data()
+        if is_in_the_way || self.contents.heir.is_some_and(|heir| heir != launch.job.id) {
+            self.remove_data(can_inherit.then_some(launch))
                 .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
         }
         let mut wait = Wait::new(timeout);
@@ -220,14 +233,20 @@ impl MachineFolder {
     }
 
     /// Removes only what the nodes have written. Each one's own lock refuses a folder that holds anything else.
-    fn remove_data(&self) -> Result<()> {
+    fn remove_data(&self, heir: Option<&LastLaunch>) -> Result<()> {
         let (master, worker) = (self.node_dir(Role::Master), self.node_dir(Role::Worker));
-        if worker.exists() {
-            logging::notice(&format!("replacing the data of an earlier job in {}", self.path.display()));
-        }
-        let _locks = (FileLedger::lock(&master)?, FolderDisk::open(&worker)?);
+        let had_a_worker = worker.exists();
+        let (_lock, disk) = (FileLedger::lock(&master)?, FolderDisk::open(&worker)?);
         fs::remove_dir_all(master)?;
-        fs::remove_dir_all(worker)?;
+        let heir = heir.and_then(|launch| Some((launch.job.id, launch.recipe.as_ref()?.digest?)));
+        let is_inherited = heir.is_some_and(|(job, corpus)| matches!(bequeath(&disk, job, corpus), Ok(true)));
+        if had_a_worker {
+            let but = if is_inherited { ", but for its samples" } else { "" };
+            logging::notice(&format!("replacing the data of an earlier job in {}{but}", self.path.display()));
+        }
+        if !is_inherited {
+            fs::remove_dir_all(worker)?;
+        }
         let logs = fs::read_dir(self.path.join(LOGS)).into_iter().flatten().flatten();
         for log in logs.filter(|entry| entry.file_name().to_str().is_some_and(is_a_nodes_log)) {
             fs::remove_file(log.path())?;

@@ -149,6 +149,18 @@ impl Council {
         self.remotes
             .get(&link)
             .is_some_and(|it| it.is_examined && (self.lists(link) || self.is_confirmed_since(it.came_at)))
+            && !self.is_about_to_reorder()
+    }
+
+    /// Whether this master has yet to lead, and hears no worker that has run since the latest record.
+    pub fn is_starting_anew(&self) -> bool {
+        self.led_in().is_none() && self.remotes.values().all(|remote| !remote.place.is_listed_process)
+    }
+
+    fn is_about_to_reorder(&self) -> bool {
+        let recorded = self.current().and_then(|record| Some(record.payload.spec.grid.as_ref()?.order_key()));
+        recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
+            && self.led_in().is_none()
     }
 
     /// Whether the current record lists the process on this link.

@@ -102,6 +102,7 @@ impl Director {
         (slot.folder_secret, slot.contested_until) = (Some(folder_secret), Time::ZERO);
         (slot.told, slot.was_turned_away, slot.course) =
             (Told::nothing(now), was_turned_away, Some(info.course.clone()));
+        slot.is_heir = info.is_heir;
         slot.forgive_silence(now);
         let rivals = self
             .callers

@@ -21,6 +21,8 @@ pub struct WriteTask {
     pub(crate) chunks: Vec<Chunk>,
     pub(crate) records: Vec<(Slot, IndexRecord)>,
     pub(crate) to_erase: Vec<Slot>,
+    /// Stretches of the data file, as offset and length.
+    pub(crate) to_zero: Vec<(u64, u64)>,
     pub(crate) extend_index_to: Option<u64>,
 }
 
@@ -55,6 +57,10 @@ impl WriteTask {
     }
 
     fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        if !self.to_zero.is_empty() {
+            index_file::zero(disk, File::Data, self.to_zero.iter().copied())?;
+            disk.sync(File::Data)?;
+        }
         for Chunk { extents, offset, bytes, writeback } in &self.chunks {
             data::write(disk, extents, *offset, bytes)?;
             for stretch in writeback {

@@ -22,6 +22,7 @@ mod allowance;
 mod backlog;
 mod checks;
 mod contents;
+mod erasure;
 mod pipeline;
 mod reservation;
 mod syncs;
@@ -37,7 +38,10 @@ use reshuffle_plan::{
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
-use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
+use self::{
+    backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
+    syncs::Syncs,
+};
 use super::tasks::{ArrivedBlock, BlockBytes};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
@@ -54,6 +58,7 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    erasure: Erasure,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -99,6 +104,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            erasure: Erasure::default(),
         }
     }
 

@@ -68,6 +68,7 @@ impl SampleCache {
             }
             CacheDone::Write(written) => contents.store.finish_write(written).map_err(|error| {
                 contents.lose(&error.lost);
+                self.erasure.note_failed_write();
                 self.reservation.note_failure(&error.source);
                 error.source
             }),
@@ -111,6 +112,9 @@ impl SampleCache {
             if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
                 return Some(Task::Shrink(task));
             }
+        }
+        if self.erasure.take_due() {
+            return Some(Task::Write(self.contents.store.begin_scrub()));
         }
         let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
         if !room_check_is_due(self) {

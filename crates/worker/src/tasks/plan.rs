@@ -8,6 +8,8 @@ use reshuffle_plan::{JobSpec, Membership, Portion, Rest, SampleId, Scheme, Share
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
 
+use crate::heritage::Heritage;
+
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
@@ -26,6 +28,8 @@ pub struct Target {
 /// What makes the next plan quick.
 #[derive(Default)]
 pub struct Planner {
+    /// What the others were worked out for.
+    spec: Option<JobSpec>,
     /// The scheme of the last membership that was planned for. It remembers where it was.
     scheme: Option<(Membership, Box<dyn Scheme>)>,
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
@@ -34,6 +38,7 @@ pub struct Planner {
 
 pub struct PlanTask {
     pub spec: JobSpec,
+    pub heritage: Option<Heritage>,
     pub worker: String,
     pub memory: Memory,
     pub target: Target,
@@ -124,7 +129,13 @@ impl SlicePlan {
 
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
-        let released = self.released.take().or_else(|| self.released_slice());
+        let (latest, serial_of) =
+            (self.spec.clone(), |it: &Option<Release>| it.as_ref().map_or(0, |it| it.serial));
+        let released = self.released.take().or_else(|| {
+            self.go_by(&latest, serial_of(&self.target.readable));
+            self.released_slice()
+        });
+        self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         let mut share = self.share();
         let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
         let newcomers = if self.target.is_filling {
@@ -136,6 +147,14 @@ impl PlanTask {
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
         let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    /// Turns to the settings that the release with this serial has.
+    fn go_by(&mut self, latest: &JobSpec, serial: u64) {
+        self.spec = latest.as_of(serial).into_owned();
+        if self.planner.spec.as_ref() != Some(&self.spec) {
+            self.planner = Planner { spec: Some(self.spec.clone()), ..Planner::default() };
+        }
     }
 
     fn validation(&self) -> Vec<ValidationPart> {
