@@ -42,6 +42,7 @@ impl Machine {
 
     fn listing(&self, entry: Entry) -> Vec<Response> {
         let header = SliceHeader {
+            epoch_offset: 0,
             lease: LEASE,
             job: JobId([1; 16]),
             serial: 1,

@@ -138,6 +138,8 @@ pub struct SliceHeader {
     /// Of its release.
     pub serial: u64,
     pub epoch: Epoch,
+    /// Nodes count so many more.
+    pub epoch_offset: Epoch,
     pub members: Membership,
     pub worker: String,
     pub count: u32,
@@ -178,6 +180,7 @@ impl SliceHeader {
 
     pub fn release(&self) -> Release {
         let Portion { epoch, checkpoint } = self.portion();
+        let epoch = epoch.wrapping_add(self.epoch_offset);
         Release { serial: self.serial, epoch, checkpoint, members: self.members.clone() }
     }
 

@@ -360,7 +360,7 @@ impl Worker {
             return cache.poll(now, state.cache_mode(), pool);
         }
 
-        state.plan_if_due(pool);
+        state.plan_if_due(self.heritage.as_ref(), pool);
         state.apply_plan(now, cache);
         cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
@@ -387,7 +387,7 @@ impl Worker {
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
         cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());
-        let asking = self.trainers.asking(state).filter(|&it| Some(it) == state.coming()).cloned();
+        let asking = self.trainers.asking(state).filter(|it| Some(it) == state.coming());
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }

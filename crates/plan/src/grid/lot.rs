@@ -153,7 +153,9 @@ impl Lot {
 
     pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
         let (ranks, scatter) = (0..self.content.holes(self.readers), self.scatter(tick));
-        ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))))
+        let fillers =
+            ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))));
+        fillers.chain(self.dropped.iter().map(move |&sample| self.place_of(tick, sample)))
     }
 
     /// How many rows of the endless list have been read when a round of the epoch begins.

@@ -41,7 +41,7 @@ impl Worker {
     fn asking(&self) -> Option<Portion> {
         let state =
             self.state.as_ref().filter(|state| state.is_directed() && self.storage.cache().is_some())?;
-        self.trainers.asking(state).cloned().or_else(|| self.trainers.asking_again(state))
+        self.trainers.asking(state).or_else(|| self.trainers.asking_again(state))
     }
 
     /// Why `--disk` or the memory will not do, and the remedy.

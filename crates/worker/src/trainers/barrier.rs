@@ -11,7 +11,7 @@ use std::{
 use reshuffle_node::{LinkId, Time};
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::{
-    control::{EffectiveLaunch, JobState, Release},
+    control::Release,
     local::{LocalRank, Request},
 };
 
@@ -19,6 +19,7 @@ use crate::epoch::EpochState;
 
 #[derive(Clone, PartialEq)]
 pub struct Ask {
+    /// Its epoch is as trainers count, from the job's epoch offset on.
     pub portion: Portion,
     /// Present if the trainer will take the epoch only under this membership.
     pub members: Option<Membership>,
@@ -42,18 +43,23 @@ impl Ask {
     /// with the last release.
     pub fn is_met(&self, state: &EpochState) -> bool {
         let roster = &state.job.roster;
-        let is_redone = || state.job.release.as_ref().is_some_and(|last| self.is_met_by(last, roster.launch));
+        let is_redone = || state.job.release.as_ref().is_some_and(|last| self.is_met_by(last, state));
         state.leased().is_some_and(|(release, _)| {
-            self.is_met_by(release, roster.launch)
+            self.is_met_by(release, state)
                 && (!state.is_behind() || release.members == roster.members && !is_redone())
         })
     }
 
-    fn is_met_by(&self, release: &Release, launch: EffectiveLaunch) -> bool {
-        if self.members.is_none() && launch.overrules(release) {
+    /// The portion as nodes count epochs.
+    pub fn for_nodes(&self, state: &EpochState) -> Portion {
+        Portion { epoch: self.portion.epoch.wrapping_add(state.spec.epoch_offset()), ..self.portion.clone() }
+    }
+
+    fn is_met_by(&self, release: &Release, state: &EpochState) -> bool {
+        if self.members.is_none() && state.job.roster.launch.overrules(release) {
             return false;
         }
-        self.portion == release.portion() && self.accepts(&release.members)
+        self.for_nodes(state) == release.portion() && self.accepts(&release.members)
     }
 
     fn accepts(&self, members: &Membership) -> bool {
@@ -196,15 +202,18 @@ impl Barrier {
     }
 
     /// What all ranks have asked for, under a membership that they can accept.
-    pub fn asking(&self, job: &JobState, worker: &str) -> Option<&Portion> {
-        let portion = &self.first_ask().filter(|_| self.all_have_asked())?.portion;
+    pub fn asking(&self, state: &EpochState, worker: &str) -> Option<Portion> {
+        let (job, first) = (&state.job, self.first_ask().filter(|_| self.all_have_asked())?);
         // An ask for a release that was made without this worker is for that very release, unless it names other
         // members. To pass it on would have the epoch redone, and its samples trained on twice.
         let missed = job.release.as_ref().filter(|release| !release.members.contains(worker));
         let counts = |ask: &Ask| {
-            ask.accepts(&job.roster.members) && !missed.is_some_and(|it| ask.is_met_by(it, job.roster.launch))
+            ask.accepts(&job.roster.members) && !missed.is_some_and(|it| ask.is_met_by(it, state))
         };
-        self.asks.values().all(|Word { ask, .. }| ask.portion == *portion && counts(ask)).then_some(portion)
+        self.asks
+            .values()
+            .all(|Word { ask, .. }| ask.portion == first.portion && counts(ask))
+            .then(|| first.for_nodes(state))
     }
 
     /// The first position that any rank will read, if all of them have asked for an early start.

@@ -207,8 +207,8 @@ impl TrainerSessions {
     }
 
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
-    pub fn asking(&self, state: &EpochState) -> Option<&Portion> {
-        self.barrier.asking(&state.job, &self.name).filter(|_| self.lease_file.says(NO_LEASE))
+    pub fn asking(&self, state: &EpochState) -> Option<Portion> {
+        self.barrier.asking(state, &self.name).filter(|_| self.lease_file.says(NO_LEASE))
     }
 
     /// The epoch that trainers still read, after a later one was released on a request that they had taken back.
@@ -328,8 +328,9 @@ impl TrainerSessions {
         let silent_ranks: Vec<_> =
             self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
         let missed = state.job.release_since_launch().map(Release::portion);
-        let missed = missed
-            .filter(|missed| state.leased().is_none() && first.portion == *missed && first.members.is_none());
+        let missed = missed.filter(|missed| {
+            state.leased().is_none() && first.for_nodes(state) == *missed && first.members.is_none()
+        });
         if !state.is_member() {
             Some(format!("{name} to become a member (`reshuffle members RUN add {name}`)"))
         } else if self.barrier.only_strangers_have_asked()
@@ -342,7 +343,7 @@ impl TrainerSessions {
             ))
         } else if !silent_ranks.is_empty() {
             Some(format!("local rank {} of {name} to ask for {}", silent_ranks.join(", "), first.portion))
-        } else if self.barrier.asking(&state.job, &self.name).is_none() {
+        } else if self.barrier.asking(state, &self.name).is_none() {
             let members = some_of(roster.names().iter());
             Some(format!("the membership to become the one asked for (it is {members})"))
         } else {
@@ -443,7 +444,7 @@ impl TrainerSessions {
             self.discards.repeat(slice, cache);
         }
         // Until the master makes the epoch asked for its goal, room made here would be filled with the wrong one.
-        let asked = self.asking(state).cloned();
+        let asked = self.asking(state);
         let slice_use = if state.is_filling() {
             SliceUse::Arriving
         } else if asked.is_some() && asked.as_ref() == state.coming() {

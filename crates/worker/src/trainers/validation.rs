@@ -176,8 +176,9 @@ impl ValidationSessions {
         let header = SliceHeader {
             serial: 0,
             lease: NO_LEASE,
-            job: state.spec.id(),
+            job: state.spec.order_id(),
             epoch: 0,
+            epoch_offset: 0,
             members: part.members.clone(),
             worker: self.name.clone(),
             count: part.samples.len() as u32,
