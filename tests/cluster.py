@@ -171,7 +171,7 @@ class Cluster:
     """A running `reshuffle up`. Nodes are named as in cluster.json: workers are w0, w1 and so on."""
 
     def __init__(self, corpus, run, workers, *flags, program="reshuffle", environment=None):
-        """`environment` adds to that of the nodes."""
+        """`environment` adds to that of the nodes. `corpus` is () if the flags name sources."""
         self._environment = os.environ | (environment or {})
         self.run = Path(run)
         self.program = str(program)
@@ -179,8 +179,9 @@ class Cluster:
         self._restarted = []
         listing = self.run / "cluster.json"
         listing.unlink(missing_ok=True)
+        place = [] if corpus == () else ["--corpus", corpus]
         self._up = self._spawn(
-            [program, "up", "--corpus", corpus, "--dir", run, "--workers", workers, *flags]
+            [program, "up", *place, "--dir", run, "--workers", workers, *flags]
         )
         self.pid = Pid(self._up.pid)
         try:

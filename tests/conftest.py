@@ -102,8 +102,9 @@ def up(tmp_path, request):
     def start(workers, *flags, corpus=None, **options):
         if corpus is None:
             request.getfixturevalue("corpus")
+            corpus = tmp_path / "corpus"
         run = tmp_path / f"run{len(clusters)}"
-        clusters.append(Cluster(corpus or tmp_path / "corpus", run, workers, *flags, **options))
+        clusters.append(Cluster(corpus, run, workers, *flags, **options))
         return clusters[-1]
 
     yield start

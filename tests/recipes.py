@@ -1,0 +1,63 @@
+"""What the tests of mixtures, second jobs and changing corpora share."""
+
+import json
+import subprocess
+import sys
+
+from cluster import PATIENCE_S, free_port, in_parallel
+
+TRANSPORTS = ["relay", "multicast", "peers"]
+
+# Prints the keys of each epoch that is named.
+TRAINER = """
+import json, sys, reshuffle
+worker = reshuffle.connect()
+epochs = []
+for epoch in sys.argv[1:]:
+    part = worker.epoch(int(epoch))
+    epochs.append(list(part.keys))
+    for position in range(len(part)):
+        assert part[position]
+        part.discard(position)
+print(json.dumps(epochs))
+"""
+
+
+def command(*words):
+    argv = ["reshuffle", *map(str, words)]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def refusal(*words):
+    """The one line with which a command fails."""
+    done = command(*words)
+    assert done.returncode != 0
+    assert done.stderr.count("\n") == 1, done.stderr
+    return done.stderr
+
+
+def over(transport):
+    return ["--transport", transport, "--rate", "400Mbit"]
+
+
+def read(job, epoch):
+    """Every (key, bytes) of an epoch, sorted. Each slice must be the one that `reshuffle slice` prints."""
+    parts = job.epoch(epoch)
+    listed = job.command("slice", "--epoch", epoch, "--worker", "w0")
+    assert list(parts["w0"].keys) == [json.loads(line) for line in listed.splitlines()]
+    return sorted(pair for part in parts.values() for pair in zip(part.keys, part, strict=True))
+
+
+def launch(root, epochs, *flags, machines=4):
+    """Reads these epochs under `reshuffle run`. Returns each machine's keys, the status, and the head's log."""
+    head = f"127.0.0.1:{free_port()}"
+
+    def on_machine(rank):
+        place = ["--nnodes", machines, "--node-rank", rank, "--head", head, "--dir", root / f"m{rank}"]
+        done = command("run", *place, *flags, "--", sys.executable, "-c", TRAINER, *epochs)
+        assert done.returncode == 0, done.stderr
+        return done
+
+    ended = in_parallel(on_machine, range(machines))
+    status = json.loads(command("status", root / "m0", "--json").stdout)
+    return [json.loads(done.stdout) for done in ended], status, ended[0].stderr

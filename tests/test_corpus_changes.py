@@ -1,0 +1,122 @@
+"""`reshuffle corpus add` and `drop`, in mid-job."""
+
+import json
+import random
+import shutil
+
+import pytest
+from cluster import Cluster, wait_until, write_corpus
+from recipes import TRANSPORTS, over, read, refusal
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+
+def change(job, *words):
+    return json.loads(job.command("corpus", *words, "--json"))["from_epoch"]
+
+
+def under(name, corpus):
+    return {f"{name}/{key}": sample for key, sample in corpus.items()}
+
+
+def lose_the_master(job):
+    job.kill("m0")
+    shutil.rmtree(job.nodes["m0"]["dir"])
+    job.restart("m0")
+
+
+def holders(folder, samples):
+    """The files that have part of any of these samples."""
+    files = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    return [path for path, content in files.items() if any(sample[20:60] in content for sample in samples)]
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_added_samples_cross_the_link_once_and_outlive_the_masters_record(up, folder, transport):
+    old = under("a", write_corpus(folder / "a", 480))
+    new = under("b", write_corpus(folder / "b", 50))
+    job = up(4, f"--source=a={folder}/a", "--readers", "4", *over(transport), corpus=())
+    assert read(job, 0) == sorted(old.items())
+    held = job.epoch(1)["w1"]
+    assert change(job, "add", f"b={folder}/b") == change(job, "add", f"b={folder}/b") == 2
+    assert list(held) == [old[key] for key in held.keys]
+    assert read(job, 2) == read(job, 3) == sorted((old | new).items())
+    sent = [epoch["payload_bytes"] / sum(map(len, old.values())) for epoch in job.status()["epochs"]]
+    assert sent[2] < 0.35
+    assert sent[3] < 0.25
+    (folder / "a/class0/late.bin").write_bytes(b"late" * 500)
+    assert change(job, "add", f"a={folder}/a") == 4
+    lose_the_master(job)
+    assert read(job, 4) == sorted((old | new | {"a/class0/late.bin": b"late" * 500}).items())
+    assert read(job, 1) == sorted(old.items())
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_dropped_samples_leave_every_epoch_and_every_disk(tmp_path, folder, transport):
+    corpus = write_corpus(folder, 480)
+    flags = ["--readers", "8", *over(transport)]
+    dropped = {key: corpus.pop(key) for key in list(corpus)[::12]}
+    lines = [json.dumps(key) if number % 2 else key for number, key in enumerate(dropped)]
+    (tmp_path / "keys").write_text("\n".join(lines))
+    with Cluster(folder, tmp_path / "run", 4, *flags) as job:
+        assert read(job, 0) == read(job, 1) == sorted((corpus | dropped).items())
+        held = job.epoch(1)["w1"]
+        assert holders(job.run, dropped.values())
+        job.kill("w3")
+        assert change(job, "drop", "--keys", tmp_path / "keys") == 2
+        lose_the_master(job)
+        job.restart("w3")
+        assert list(held) == [(corpus | dropped)[key] for key in held.keys]
+        assert read(job, 2) == read(job, 3) == sorted(corpus.items())
+        assert not holders(job.run, dropped.values())
+        for key in dropped:
+            (folder / key).unlink()
+        assert read(job, 0) == sorted(corpus.items())
+    with Cluster(folder, tmp_path / "run", 4, *flags) as job:
+        assert read(job, 9) == sorted(corpus.items())
+
+
+def test_a_dropped_row_leaves_the_staging_folder(up, tmp_path, folder):
+    arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    rows = [random.Random(number).randbytes(2000) for number in range(40)]
+    parquet.write_table(arrow.table({"bytes": rows}), folder / "rows.parquet")
+    job = up(2, "--readers", "2", corpus=folder)
+    assert len(read(job, 0)) == 40
+    assert any(path.suffix == ".samples" for path in holders(job.run, rows[7:8]))
+    (tmp_path / "keys").write_text("rows.parquet#7\n")
+    assert change(job, "drop", "--keys", tmp_path / "keys") == 1
+    assert len(read(job, 1)) == len(read(job, 2)) == 39
+    wait_until(lambda: not holders(job.run, rows[7:8]), "the row is erased")
+
+
+def test_a_sender_with_an_empty_cache_makes_the_added_manifests_again(up, tmp_path, folder):
+    corpus = under("a", write_corpus(folder / "a", 20))
+    job = up(4, f"--source=a={folder}/a", "--readers", "4", corpus=())
+    for name in ["one", "two"]:
+        corpus[f"a/class0/{name}.bin"] = name.encode() * 500
+        (folder / f"a/class0/{name}.bin").write_bytes(name.encode() * 500)
+        assert change(job, "add", f"a={folder}/a") == 0
+    job.kill("s0")
+    shutil.rmtree(tmp_path / "cache")
+    job.restart("s0")
+    assert read(job, 0) == sorted(corpus.items())
+
+
+def test_a_bad_change_is_refused_and_changes_nothing(up, tmp_path, corpus):
+    job, keys = up(2, "--readers", "2"), tmp_path / "keys"
+    for text, line in [
+        ("class0/0.bin\nnone.bin", 'no sample "none.bin"'),
+        ("", "has no keys"),
+        ('"class0/0.bin', "line 1 is no JSON string"),
+        ("\n".join(corpus), "not all that it has"),
+    ]:
+        keys.write_text(text)
+        assert line in refusal("corpus", job.run, "drop", "--keys", keys)
+    for source, line in [
+        (f"b={tmp_path}/none", "does not exist"),
+        (f"b={tmp_path}/corpus", "no file that is new"),
+        (f"b/c={tmp_path}/corpus", "cannot name a source"),
+    ]:
+        assert line in refusal("corpus", job.run, "add", source)
+    assert read(job, 0) == sorted(corpus.items())
+    assert "only a job with --readers" in refusal("corpus", up(1).run, "drop", "--keys", keys)

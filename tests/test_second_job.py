@@ -1,0 +1,61 @@
+"""A second job on the disks of the first."""
+
+import pytest
+from cluster import Cluster, write_corpus
+from recipes import TRANSPORTS, launch, over
+
+
+def link_passes(status, corpus):
+    return [epoch["payload_bytes"] / sum(map(len, corpus.values())) for epoch in status["epochs"]]
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_another_order_goes_on_where_the_disks_stand(tmp_path, folder, transport):
+    corpus = write_corpus(folder, 960)
+    flags = ["--corpus", folder, "--readers", 8, *over(transport)]
+    _, _, log = launch(tmp_path, [0, 1, 2], *flags)
+    assert "--epoch-offset 3" in log
+    order = ["--order-seed", 7, "--epoch-offset", 3]
+    second, status, _ = launch(tmp_path, [0, 1], *flags, *order)
+    assert [epoch["epoch"] for epoch in status["epochs"]] == [0, 1]
+    assert max(link_passes(status, corpus)) < 0.25
+    assert launch(tmp_path / "empty", [0, 1], *flags, *order)[0] == second
+
+
+def test_another_order_has_the_same_slices_and_outlives_every_node(tmp_path, corpus):
+    def start(*flags):
+        return Cluster(tmp_path / "corpus", tmp_path / "run", 4, "--readers", "4", *flags)
+
+    with start() as job:
+        first = list(job.epoch(5)["w0"].keys)
+    with start("--order-seed", "7", "--epoch-offset", "5") as job:
+        part = job.epoch(0)["w0"]
+        second = list(part.keys)
+        assert second != first
+        assert sorted(second) == sorted(first)
+        for name in ["m0", "w0", "s0"]:
+            job.kill(name)
+            job.restart(name)
+        assert list(job.epoch(0)["w0"].keys) == second
+        assert list(part) == [corpus[key] for key in second]
+        job.epoch(1)
+        assert job.status()["epoch"] == 1
+    with start() as job:
+        assert list(job.epoch(5)["w0"].keys) == first
+
+
+@pytest.mark.parametrize("readers", [[], ["--readers", 8]])
+def test_between_peers_any_new_seed_keeps_the_samples(tmp_path, folder, readers):
+    corpus = write_corpus(folder, 960)
+    launch(tmp_path, [0, 1], "--corpus", folder, *readers)
+    second, status, _ = launch(tmp_path, [0, 1], "--corpus", folder, "--seed", 1, *readers)
+    assert sum(link_passes(status, corpus)) < 0.02
+    assert launch(tmp_path / "empty", [0, 1], "--corpus", folder, "--seed", 1, *readers)[0] == second
+
+
+def test_the_samples_of_another_corpus_are_not_kept(tmp_path, folder):
+    write_corpus(folder / "one", 100)
+    other = write_corpus(folder / "other", 101)
+    launch(tmp_path, [0], "--corpus", folder / "one", machines=2)
+    _, status, _ = launch(tmp_path, [0], "--corpus", folder / "other", machines=2)
+    assert link_passes(status, other)[0] >= 1

@@ -1,0 +1,86 @@
+"""`--source` and `--repeat`: several weighted sources in one job."""
+
+import json
+from collections import Counter
+
+import pytest
+from cluster import write_corpus
+from recipes import TRANSPORTS, command, launch, over, read, refusal
+
+ROWS = [json.dumps({"text": f"row {number} " * 40}).encode() for number in range(80)]
+WEIGHTS = {"web": 0.3, "rows": 1, "books": 2.5}
+
+
+@pytest.fixture
+def mixture(folder):
+    """The flags of three sources in three formats, and their samples."""
+    web = write_corpus(folder / "web", 160)
+    (folder / "rows.jsonl").write_bytes(b"\n".join(ROWS))
+    (folder / "books.bin").write_bytes(b"".join(bytes([number, 1]) * 100 for number in range(32)))
+    samples = {f"web/{key}": sample for key, sample in web.items()}
+    samples |= {f"rows/rows.jsonl#{number}": row for number, row in enumerate(ROWS)}
+    samples |= {f"books/books.bin#{number}": bytes([number, 1]) * 100 for number in range(32)}
+    flags = [f"--source={path.stem}={path}" for path in folder.iterdir()]
+    flags += "--format books=tokens --window 100 --token-bytes 2 --repeat web=0.3 --repeat books=2.5".split()
+    return [*flags, "--readers", "8"], samples
+
+
+def test_each_source_is_read_by_its_weight_without_replacement(up, mixture):
+    flags, samples = mixture
+    job, uses = up(4, *flags, corpus=()), Counter()
+    for epoch in range(5):
+        pairs = read(job, epoch)
+        assert all(samples[key] == sample for key, sample in pairs)
+        uses.update(key for key, _ in pairs)
+        assert all(abs(uses[key] - (epoch + 1) * WEIGHTS[key.split("/")[0]]) < 1 for key in samples)
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_mixture_is_launched_and_resumed_with_its_flags_in_any_order(tmp_path, mixture, transport):
+    flags, _ = mixture
+    first, before, _ = launch(tmp_path, [0, 1, 2], *flags, *over(transport))
+    assert Counter(key.split("/")[0] for keys in first for key in keys[2]) == {"web": 48, "rows": 80, "books": 80}
+    again, after, _ = launch(tmp_path, [2], *flags[2::-1], *flags[3:], *over(transport))
+    assert [keys[0] for keys in again] == [keys[2] for keys in first]
+    assert after["run"] == before["run"]
+
+
+@pytest.mark.parametrize(
+    ("flags", "line"),
+    [
+        ("--source a=.", "--source needs --readers"),
+        ("--source a=. --corpus . --readers 4", "cannot be used with"),
+        ("--source . --readers 4", "NAME=PATH_OR_URL"),
+        ("--source a/b=. --readers 4", "cannot name a source"),
+        ("--source a=. --source a=.. --readers 4", "two sources are named a"),
+        ("--source a=. --repeat b=2 --readers 4", '--repeat names "b"'),
+        ("--source a=. --repeat a=2 --repeat a=3 --readers 4", "--repeat names a twice"),
+        ("--source a=. --repeat a=0 --readers 4", "a weight is a number above 0"),
+        ("--source a=. --format b=tar --readers 4", '--format names "b"'),
+        ("--corpus . --readers 3", "--readers 3 is fewer than 4 workers"),
+        ("--corpus . --scheme grid", "--scheme grid needs --readers"),
+        ("--corpus . --scheme ring --readers 4", "--scheme ring has no readers"),
+        ("--corpus . --order-seed 1", "--readers"),
+    ],
+)
+def test_flags_that_do_not_go_together_are_refused_before_anything_is_written(tmp_path, flags, line):
+    assert line in refusal("up", "--dir", tmp_path / "run", "--workers", 4, *flags.split())
+    assert not (tmp_path / "run").exists()
+
+
+def test_no_member_is_added_beyond_the_readers(up):
+    job = up(2, "--readers", "2")
+    assert "--readers 2 is fewer than 3 workers" in refusal("members", job.run, "add", "w2")
+    assert job.status()["members"] == ["w0", "w1"]
+
+
+def test_plan_puts_the_large_jobs_under_four_minutes_and_refuses_a_larger():
+    def period_s(flags):
+        return json.loads(command("plan", "--transport=multicast", "--json", *flags.split()).stdout)["period_s"]
+
+    reference = "--workers 240 --readers 3840 --samples 18000000 --sample-size 1MB --rate 100Gbit"
+    web = "--workers 1000 --readers 8000 --sample-size 40KB --rate 400Gbit --samples"
+    assert 206 < period_s(reference) < 211
+    assert 224 < period_s(f"{reference} --mtu 1500 --loss 0.01") < 230
+    assert 232 < period_s(f"{web} 2000000000") < 240
+    assert "16 billion" in refusal("plan", *web.split(), 16_000_000_001)
