@@ -50,10 +50,10 @@ def read(job, epoch):
 
 def launch(root, epochs, *flags, machines=4):
     """Reads these epochs under `reshuffle run`. Returns each machine's keys, the status, and the head's log."""
-    head = f"127.0.0.1:{free_port()}"
+    head = ["--head", "127.0.0.1", "--port", free_port(range(2400, 7000, 2)) + 1]
 
     def on_machine(rank):
-        place = ["--nnodes", machines, "--node-rank", rank, "--head", head, "--dir", root / f"m{rank}"]
+        place = ["--machines", machines, "--machine-rank", rank, *head, "--dir", root / f"m{rank}"]
         done = command("run", *place, *flags, "--", sys.executable, "-c", TRAINER, *epochs)
         assert done.returncode == 0, done.stderr
         return done
