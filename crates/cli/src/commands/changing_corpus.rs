@@ -41,7 +41,7 @@ impl ChangingCorpus {
         first: Arc<dyn Corpus>,
         manifest: Manifest,
         staging_root: Option<PathBuf>,
-    ) -> (Arc<Self>, impl Fn(&JobSpec, u64)) {
+    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, u64)) {
         let samples = manifest.sizes().all_samples();
         let state = State { corpus: first.clone(), samples, problem: None, erased: Vec::new() };
         let (shared, (tell, goals)) = (Arc::new(Self(RwLock::new(state.into()))), mpsc::channel());

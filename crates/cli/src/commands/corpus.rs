@@ -51,6 +51,12 @@ pub struct Args {
     selection: SelectionFlags,
 }
 
+#[derive(clap::ValueEnum, Clone, Copy)]
+enum Change {
+    Add,
+    Drop,
+}
+
 /// The job before the change.
 struct Job {
     spec: JobSpec,
@@ -66,9 +72,9 @@ pub fn run(args: Args) -> Result<()> {
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
     let manifests = JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &spec)?;
     let job = Job { spec, grid, manifests, location: status.corpus.location };
-    let (from_epoch, what) = match (&args.addition, &args.keys) {
-        (Some(source), _) => args.add(&job, source)?,
-        (None, keys) => args.drop(&job, keys.as_deref().context("give --keys")?)?,
+    let (from_epoch, what) = match args.change {
+        Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
+        Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
     if !args.json {
         eprintln!("{what}");
