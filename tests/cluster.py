@@ -171,7 +171,7 @@ class Cluster:
     """A running `reshuffle up`. Nodes are named as in cluster.json: workers are w0, w1 and so on."""
 
     def __init__(self, corpus, run, workers, *flags, program="reshuffle", environment=None):
-        """`environment` adds to that of the nodes. `corpus` is () if the flags name sources."""
+        """`environment` adds to that of the nodes."""
         self._environment = os.environ | (environment or {})
         self.run = Path(run)
         self.program = str(program)
@@ -179,10 +179,8 @@ class Cluster:
         self._restarted = []
         listing = self.run / "cluster.json"
         listing.unlink(missing_ok=True)
-        place = [] if corpus == () else ["--corpus", corpus]
-        self._up = self._spawn(
-            [program, "up", *place, "--dir", run, "--workers", workers, *flags]
-        )
+        given = [] if "--source" in flags else ["--corpus", corpus]
+        self._up = self._spawn([program, "up", *given, "--dir", run, "--workers", workers, *flags])
         self.pid = Pid(self._up.pid)
         try:
             wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")

@@ -35,7 +35,7 @@ def holders(folder, samples):
 def test_added_samples_cross_the_link_once_and_outlive_the_masters_record(up, folder, transport):
     old = under("a", write_corpus(folder / "a", 480))
     new = under("b", write_corpus(folder / "b", 50))
-    job = up(4, f"--source=a={folder}/a", "--readers", "4", *over(transport), corpus=())
+    job = up(4, "--source", f"a={folder}/a", "--readers", "4", *over(transport))
     assert read(job, 0) == sorted(old.items())
     held = job.epoch(1)["w1"]
     assert change(job, "add", f"b={folder}/b") == change(job, "add", f"b={folder}/b") == 2
@@ -91,7 +91,7 @@ def test_a_dropped_row_leaves_the_staging_folder(up, tmp_path, folder):
 
 def test_a_sender_with_an_empty_cache_makes_the_added_manifests_again(up, tmp_path, folder):
     corpus = under("a", write_corpus(folder / "a", 20))
-    job = up(4, f"--source=a={folder}/a", "--readers", "4", corpus=())
+    job = up(4, "--source", f"a={folder}/a", "--readers", "4")
     for name in ["one", "two"]:
         corpus[f"a/class0/{name}.bin"] = name.encode() * 500
         (folder / f"a/class0/{name}.bin").write_bytes(name.encode() * 500)

@@ -20,14 +20,14 @@ def mixture(folder):
     samples = {f"web/{key}": sample for key, sample in web.items()}
     samples |= {f"rows/rows.jsonl#{number}": row for number, row in enumerate(ROWS)}
     samples |= {f"books/books.bin#{number}": bytes([number, 1]) * 100 for number in range(32)}
-    flags = [f"--source={path.stem}={path}" for path in folder.iterdir()]
+    flags = [word for path in folder.iterdir() for word in ("--source", f"{path.stem}={path}")]
     flags += "--format books=tokens --window 100 --token-bytes 2 --repeat web=0.3 --repeat books=2.5".split()
     return [*flags, "--readers", "8"], samples
 
 
 def test_each_source_is_read_by_its_weight_without_replacement(up, mixture):
     flags, samples = mixture
-    job, uses = up(4, *flags, corpus=()), Counter()
+    job, uses = up(4, *flags), Counter()
     for epoch in range(5):
         pairs = read(job, epoch)
         assert all(samples[key] == sample for key, sample in pairs)
@@ -40,7 +40,7 @@ def test_a_mixture_is_launched_and_resumed_with_its_flags_in_any_order(tmp_path,
     flags, _ = mixture
     first, before, _ = launch(tmp_path, [0, 1, 2], *flags, *over(transport))
     assert Counter(key.split("/")[0] for keys in first for key in keys[2]) == {"web": 48, "rows": 80, "books": 80}
-    again, after, _ = launch(tmp_path, [2], *flags[2::-1], *flags[3:], *over(transport))
+    again, after, _ = launch(tmp_path, [2], *flags[2:], *flags[:2], *over(transport))
     assert [keys[0] for keys in again] == [keys[2] for keys in first]
     assert after["run"] == before["run"]
 

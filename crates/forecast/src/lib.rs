@@ -26,7 +26,7 @@ pub use self::{
     limit::least_passes,
     load::Bottleneck,
     network::{Multicast, Rates, Transport},
-    readers::{advised_readers, ring_link_bytes},
+    readers::ring_link_bytes,
     run::{forecast, steady_forecast},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},

@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NarrowId, SizeProfile, grid::GridSpec};
+use crate::{
+    NarrowId, SizeProfile,
+    grid::{GridSpec, Source, Weight},
+};
 
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +60,12 @@ impl JobSpec {
         self.grid.as_ref().map_or(1, |grid| grid.rounds)
     }
 
+    /// Whether each epoch reads every sample once, and is delivered whole.
+    pub fn has_plain_epochs(&self) -> bool {
+        let is_plain = |source: &Source| source.weight == Weight::ONE;
+        self.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.iter().all(is_plain))
+    }
+
     /// What trainers read in an average epoch.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };
@@ -71,6 +80,22 @@ impl JobSpec {
         let of_a_reader = self.epoch_bytes() / u64::from(grid.readers) / u64::from(grid.rounds);
         let round_bytes = (of_a_reader * u64::from(grid.readers.div_ceil(workers))).max(self.sizes.largest());
         round_bytes.saturating_add(self.sizes.validation_bytes() / u64::from(workers))
+    }
+
+    /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
+    pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
+        let samples = self.sizes.samples();
+        let readers = self.grid.as_ref().map_or(GridSpec::advised_readers(samples, workers), |it| it.readers);
+        let (own, steps) = (readers.div_ceil(workers), samples.div_ceil(readers.into()));
+        let room = disk_bytes.saturating_sub(self.sizes.ample_validation_part(workers));
+        let slices = room as f64 / self.epoch_bytes().max(1) as f64 * f64::from(readers) / f64::from(own);
+        let rounds = (2.0 / slices).ceil().max(3.0);
+        let holds_a_step = room / u64::from(own) >= self.sizes.largest();
+        if rounds > steps.min(GridSpec::MAX_ROUNDS.into()) as f64 || !holds_a_step {
+            return String::new();
+        }
+        let spare = ((slices - 2.0 / rounds) * 100.0).floor().max(0.0) / 100.0;
+        format!("; or begin a job with --readers {readers} --rounds {rounds} --spare {spare}")
     }
 
     /// One worker's spare. The layouts and the budget that they must fit both go by this.

@@ -134,7 +134,7 @@ impl RecordKeeper {
     /// A store holds one job's samples, so no record of another is taken.
     fn apply(&self, patch: &Patch) -> Option<JobRecord> {
         let held = self.holder.record();
-        patch.apply(held).filter(|new| held.is_none_or(|held| held.payload.spec == new.payload.spec))
+        patch.apply(held).filter(|new| held.is_none_or(|held| held.payload.spec.is_same_job(&new.payload.spec)))
     }
 
     /// The vote that may be sent, if there is one. A worker that has no store to save in does not wait for one.

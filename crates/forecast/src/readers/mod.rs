@@ -10,7 +10,7 @@ use reshuffle_plan::{
     grid::{Dealing, Grid, Stretch},
 };
 
-pub use self::advice::{advised_readers, ring_link_bytes};
+pub use self::advice::ring_link_bytes;
 pub(crate) use self::advice::{caveat, weak_shuffle};
 use self::room::Room;
 use crate::{

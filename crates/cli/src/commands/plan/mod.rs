@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{Location, Manifest};
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
@@ -258,7 +258,7 @@ impl Args {
         spinner.enable_steady_tick(Duration::from_millis(100));
         let forecast = self.epochs.map_or_else(|| steady_forecast(job), |epochs| forecast(job, epochs));
         spinner.finish_and_clear();
-        Ok(forecast?)
+        forecast.map_err(|error| anyhow!("{error}{}", job.spec.flags_that_fit(error.disk_bytes, job.members.count())))
     }
 
     /// Forecasts the job under the other transports too, each with the scheme that it would then have.
