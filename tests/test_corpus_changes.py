@@ -5,6 +5,7 @@ import random
 import shutil
 
 import pytest
+
 from cluster import Cluster, wait_until, write_corpus
 from recipes import TRANSPORTS, over, read, refusal
 
@@ -100,6 +101,28 @@ def test_a_sender_with_an_empty_cache_makes_the_added_manifests_again(up, tmp_pa
     shutil.rmtree(tmp_path / "cache")
     job.restart("s0")
     assert read(job, 0) == sorted(corpus.items())
+
+
+def test_the_samples_of_an_addition_that_was_overruled_never_pass_for_a_later_ones(tmp_path, folder):
+    first, lost, later = (under(name, write_corpus(folder / name, 40)) for name in "abc")
+    run, flags = tmp_path / "run", ["--source", f"a={folder}/a", "--readers", "4"]
+    with Cluster(None, run, 4, *flags) as job:
+        read(job, 0)
+    shutil.copytree(run, tmp_path / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    with Cluster(None, run, 4, *flags) as job:
+        change(job, "add", f"b={folder}/b")
+        assert read(job, 1) == sorted((first | lost).items())
+    run.rename(tmp_path / "lost")
+    (tmp_path / "backup").rename(run)
+    for _ in range(2):  # a later term than the lost history's
+        Cluster(None, run, 4, *flags).stop()
+    with Cluster(None, run, 4, *flags) as job:
+        change(job, "add", f"c={folder}/c")
+        job.kill("w3")
+        shutil.rmtree(run / "workers/w3")
+        (tmp_path / "lost/workers/w3").rename(run / "workers/w3")
+        job.restart("w3")
+        assert read(job, 1) == sorted((first | later).items())
 
 
 def test_a_bad_change_is_refused_and_changes_nothing(up, tmp_path, corpus):

@@ -1,6 +1,7 @@
 """A second job on the disks of the first."""
 
 import pytest
+
 from cluster import Cluster, write_corpus
 from recipes import TRANSPORTS, launch, over
 

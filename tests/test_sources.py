@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 import pytest
+
 from cluster import write_corpus
 from recipes import TRANSPORTS, command, launch, over, read, refusal
 
@@ -21,7 +22,7 @@ def mixture(folder):
     samples |= {f"rows/rows.jsonl#{number}": row for number, row in enumerate(ROWS)}
     samples |= {f"books/books.bin#{number}": bytes([number, 1]) * 100 for number in range(32)}
     flags = [word for path in folder.iterdir() for word in ("--source", f"{path.stem}={path}")]
-    flags += "--format books=tokens --window 100 --token-bytes 2 --repeat web=0.3 --repeat books=2.5".split()
+    flags += ["--format", "books=tokens", "--window", "100", "--token-bytes", "2", "--repeat", "web=0.3", "--repeat", "books=2.5"]
     return [*flags, "--readers", "8"], samples
 
 
@@ -39,7 +40,11 @@ def test_each_source_is_read_by_its_weight_without_replacement(up, mixture):
 def test_a_mixture_is_launched_and_resumed_with_its_flags_in_any_order(tmp_path, mixture, transport):
     flags, _ = mixture
     first, before, _ = launch(tmp_path, [0, 1, 2], *flags, *over(transport))
-    assert Counter(key.split("/")[0] for keys in first for key in keys[2]) == {"web": 48, "rows": 80, "books": 80}
+    assert Counter(key.split("/")[0] for keys in first for key in keys[2]) == {
+        "web": 48,
+        "rows": 80,
+        "books": 80,
+    }
     again, after, _ = launch(tmp_path, [2], *flags[2:], *flags[:2], *over(transport))
     assert [keys[0] for keys in again] == [keys[2] for keys in first]
     assert after["run"] == before["run"]
@@ -76,7 +81,9 @@ def test_no_member_is_added_beyond_the_readers(up):
 
 def test_plan_puts_the_large_jobs_under_four_minutes_and_refuses_a_larger():
     def period_s(flags):
-        return json.loads(command("plan", "--transport=multicast", "--json", *flags.split()).stdout)["period_s"]
+        return json.loads(command("plan", "--transport=multicast", "--json", *flags.split()).stdout)[
+            "period_s"
+        ]
 
     reference = "--workers 240 --readers 3840 --samples 18000000 --sample-size 1MB --rate 100Gbit"
     web = "--workers 1000 --readers 8000 --sample-size 40KB --rate 400Gbit --samples"

@@ -154,9 +154,9 @@ impl PlanTask {
 }
 
 impl Tables {
-    /// Tables with an empty map. The last scheme is kept if the members are the same, since its caches save a replay.
+    /// Tables with an empty map. The last scheme is kept if job and members are the same, since its caches save a replay.
     fn new(spec: &JobSpec, members: Membership, last: Option<Self>) -> Self {
-        let (layout, addresses) = match last.filter(|last| last.members == members) {
+        let (layout, addresses) = match last.filter(|last| last.members == members && last.spec == *spec) {
             Some(last) => (last.layout, last.addresses),
             None => (reshuffle_plan::layout(spec, &members), AddressBook::new(&members)),
         };

@@ -541,7 +541,8 @@ impl EpochState {
         let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
-             restart it with more, or add workers{}", self.spec.flags_that_fit(disk, self.job.roster.members.count())
+             restart it with more, or add workers{}",
+            self.spec.flags_that_fit(disk, self.job.roster.members.count())
         ))
     }
 

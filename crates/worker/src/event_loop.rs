@@ -85,7 +85,7 @@ impl Worker {
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let name = identity.name.clone();
-        let WorkerRecord { term, holder, course, discards, oldest_serial, heritage } =
+        let WorkerRecord { term, holder, course, discards, oldest_serial, heritage, has_lost_additions } =
             WorkerRecord::read(disk)?.unwrap_or_default();
         let own_header = Header::read(disk)?.filter(|header| header.worker == name);
         let folder_secret = own_header.map_or(fresh_store_identity, |header| header.identity);
@@ -110,7 +110,7 @@ impl Worker {
             state,
             storage: Storage::UNTRIED,
             stops_waiting_at: None,
-            record: RecordKeeper::new(holder),
+            record: RecordKeeper::new(holder, has_lost_additions),
             course,
             heritage,
             folder_secret,
@@ -338,11 +338,13 @@ impl Worker {
             self.record.note_change();
         }
         let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
+        let has_lost_additions = self.record.has_lost_additions();
         let record = |holder| WorkerRecord {
             term,
             holder,
             course: course.clone(),
             heritage: self.heritage.clone(),
+            has_lost_additions,
             discards: discards.clone(),
             oldest_serial,
         };
@@ -360,6 +362,9 @@ impl Worker {
             return cache.poll(now, state.cache_mode(), pool);
         }
 
+        if self.record.has_lost_additions() {
+            cache.distrust_added_samples();
+        }
         state.plan_if_due(self.heritage.as_ref(), cache, pool);
         state.apply_plan(now, cache);
         cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));

@@ -37,6 +37,8 @@ pub struct WorkerRecord {
     pub oldest_serial: u64,
     /// Until the first epoch is whole, if the disk was an earlier job's.
     pub heritage: Option<Heritage>,
+    /// It has held a record with added sources that a later record lacks, so their ids may now mean other samples.
+    pub has_lost_additions: bool,
 }
 
 impl WorkerRecord {
@@ -48,7 +50,7 @@ impl WorkerRecord {
             VERSION => postcard::from_bytes::<Self>(fields).ok(),
             3 | 5 => legacy::worker_record(version, fields).map(|old| {
                 let OldWorkerRecord { term, holder, course, discards, oldest_serial } = old;
-                Self { term, holder, course, discards, oldest_serial, heritage: None }
+                Self { term, holder, course, discards, oldest_serial, ..Self::default() }
             }),
             found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
         };
@@ -69,6 +71,7 @@ impl WorkerRecord {
 #[derive(Default)]
 pub struct RecordKeeper {
     holder: JobHolder,
+    has_lost_additions: bool,
     /// Present if anything has changed since the last save began.
     due_at: Option<Time>,
     /// The number of the record in the save under way.
@@ -90,9 +93,13 @@ enum Awaits {
 }
 
 impl RecordKeeper {
-    pub fn new(holder: JobHolder) -> Self {
+    pub fn new(holder: JobHolder, has_lost_additions: bool) -> Self {
         // What was read at the start may never have been synced.
-        Self { holder, due_at: Some(Time::ZERO), ..Self::default() }
+        Self { holder, has_lost_additions, due_at: Some(Time::ZERO), ..Self::default() }
+    }
+
+    pub fn has_lost_additions(&self) -> bool {
+        self.has_lost_additions
     }
 
     pub fn holder(&self) -> &JobHolder {
@@ -111,7 +118,8 @@ impl RecordKeeper {
                 FromHolder::Promised { ballot, record: self.holder.promise(run, ballot).ok()? }
             }
             ToHolder::Propose(patch) => {
-                self.holder.accept(self.apply(&patch)?).ok()?;
+                let proposal = self.apply(&patch)?;
+                self.holder.accept(proposal).ok()?;
                 FromHolder::Saved(patch.number())
             }
             ToHolder::Commit(patch) => return self.learn(&patch).map(drop),
@@ -132,9 +140,12 @@ impl RecordKeeper {
     }
 
     /// A store holds one job's samples, so no record of another is taken.
-    fn apply(&self, patch: &Patch) -> Option<JobRecord> {
-        let held = self.holder.record();
-        patch.apply(held).filter(|new| held.is_none_or(|held| held.payload.spec.is_same_job(&new.payload.spec)))
+    fn apply(&mut self, patch: &Patch) -> Option<JobRecord> {
+        let new = patch.apply(self.holder.record())?;
+        let Some(held) = self.holder.record().map(|held| &held.payload.spec) else { return Some(new) };
+        let new = Some(new).filter(|new| held.is_same_job(&new.payload.spec))?;
+        self.has_lost_additions |= !new.payload.spec.additions().starts_with(held.additions());
+        Some(new)
     }
 
     /// The vote that may be sent, if there is one. A worker that has no store to save in does not wait for one.

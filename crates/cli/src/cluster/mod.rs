@@ -373,7 +373,8 @@ fn check_disk(spec: &JobSpec, nodes: &NodeFlags) -> Result<()> {
     let least = spec.least_disk(nodes.workers.count());
     match nodes.disk {
         Some(disk) if disk < least => bail!(
-            "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers{}", spec.flags_that_fit(disk, nodes.workers.count())
+            "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers{}",
+            spec.flags_that_fit(disk, nodes.workers.count())
         ),
         _ => Ok(()),
     }

@@ -75,6 +75,10 @@ impl JobSpec {
         self.grid.as_ref().map_or(0, |grid| grid.epoch_offset)
     }
 
+    pub fn additions(&self) -> &[Addition] {
+        self.grid.as_ref().map_or(&[], |grid| &grid.additions)
+    }
+
     pub fn has_changed_corpus(&self) -> bool {
         self.grid.as_ref().is_some_and(|grid| !grid.additions.is_empty() || !grid.removals.is_empty())
     }

@@ -110,6 +110,10 @@ impl Lot {
         self.dropped.sort_unstable();
     }
 
+    pub fn has_dropped(&self, sample: SampleId) -> bool {
+        self.dropped.binary_search(&sample).is_ok()
+    }
+
     pub fn content(&self) -> &Content {
         &self.content
     }
@@ -140,7 +144,7 @@ impl Lot {
         let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
         let from_the_end = self.of_places.size() - rank;
         let sample = self.content.ids.end.checked_sub(from_the_end.into());
-        sample.filter(|id| self.content.ids.contains(id) && self.dropped.binary_search(id).is_err())
+        sample.filter(|id| self.content.ids.contains(id) && !self.has_dropped(*id))
     }
 
     /// Where one of its samples is in a pass.

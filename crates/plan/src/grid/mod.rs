@@ -165,6 +165,10 @@ impl Grid {
         self.lots.iter().flat_map(|lot| lot.ticks_before(epoch)).collect()
     }
 
+    pub fn is_dropped(&self, sample: SampleId) -> bool {
+        self.lots.get(self.lot_of(sample)).is_some_and(|lot| lot.has_dropped(sample))
+    }
+
     /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.
     pub fn reader_of(&self, sample: SampleId, tick: Tick) -> Option<Reader> {
         Some(self.lots.get(self.lot_of(sample))?.locate(tick, sample).reader)

@@ -83,16 +83,16 @@ impl GridSpec {
     pub const MAX_SAMPLES: u64 = 16_000_000_000;
     /// Bounds the tables of bands and steps.
     pub const MAX_STEPS: u64 = 1 << 27;
-/// With fewer steps in an epoch, much of a lot is left over for lean shapes.
-pub const AMPLE_STEPS: u64 = 120;
-/// So many divide among a machine's ranks, and keep a step nearly even when a machine is lost.
-const READERS_A_WORKER: u64 = 8;
+    /// With fewer steps in an epoch, much of a lot is left over for lean shapes.
+    pub const AMPLE_STEPS: u64 = 120;
+    /// So many divide among a machine's ranks, and keep a step nearly even when a machine is lost.
+    const READERS_A_WORKER: u64 = 8;
 
-/// The same number for each worker: eight, unless that leaves an epoch too few steps.
-pub fn advised_readers(samples: u64, workers: u32) -> u32 {
-    let each = (samples / Self::AMPLE_STEPS / u64::from(workers)).clamp(1, Self::READERS_A_WORKER);
-    (workers << each.ilog2()).max((samples.div_ceil(Self::MAX_STEPS) as u32).next_multiple_of(workers))
-}
+    /// The same number for each worker: eight, unless that leaves an epoch too few steps.
+    pub fn advised_readers(samples: u64, workers: u32) -> u32 {
+        let each = (samples / Self::AMPLE_STEPS / u64::from(workers)).clamp(1, Self::READERS_A_WORKER);
+        (workers << each.ilog2()).max((samples.div_ceil(Self::MAX_STEPS) as u32).next_multiple_of(workers))
+    }
 
     /// The corpus as one source, in whole slices.
     pub fn new(readers: u32, order_seed: u64) -> Self {

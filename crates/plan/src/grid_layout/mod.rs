@@ -84,7 +84,11 @@ impl Layout for GridLayout {
             share.last_uses.extend(part.last_uses);
         }
         share.holdings = merge_holdings(share.holdings);
-        if stream == Stream::Everything { share.with_whole_corpus(self.spec.sizes.samples()) } else { share }
+        if stream == Stream::Everything {
+            share = share.with_whole_corpus(self.spec.sizes.samples());
+            share.holdings.retain(|holding| !grid.is_dropped(holding.record.greatest_sample()));
+        }
+        share
     }
 
     fn budget(&self, limit: DiskLimit, worker: WorkerIx) -> Budget {

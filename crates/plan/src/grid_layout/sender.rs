@@ -98,6 +98,9 @@ impl SegmentPlanner<'_> {
     }
 
     fn to_holders(&self, stream: Stream, sample: SampleId) -> Option<Broadcast> {
+        if self.grid.is_dropped(sample) {
+            return None;
+        }
         if stream == Stream::Everything {
             return self.map.plain(sample, 0..self.map.workers());
         }

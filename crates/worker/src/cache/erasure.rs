@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use reshuffle_plan::{JobSpec, RecordId};
+use reshuffle_plan::{JobSpec, RecordId, grid::Addition};
 
 use super::SampleCache;
 
@@ -12,6 +12,8 @@ pub struct Erasure {
     removals: usize,
     is_due: bool,
     is_under_way: bool,
+    /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
+    trusted_additions: Option<Vec<Addition>>,
 }
 
 impl Erasure {
@@ -27,12 +29,25 @@ impl Erasure {
 }
 
 impl SampleCache {
+    /// From now on, added samples are kept only for as long as the job's additions stay the same.
+    pub fn distrust_added_samples(&mut self) {
+        self.erasure.trusted_additions.get_or_insert_default();
+    }
+
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read
     /// was made without. No plan has a use for an XOR of one, so that goes too.
     pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: u64) {
         self.contents.sizes.clone_from(&spec.sizes);
         let spec = spec.as_of(readable_serial);
         let Some(grid) = &spec.grid else { return };
+        if let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|it| **it != grid.additions) {
+            trusted.clone_from(&grid.additions);
+            let first_added =
+                spec.sizes.samples() - grid.added().map(|(source, _)| source.samples).sum::<u64>();
+            let held = self.store().samples().map(|(record, _)| record);
+            self.contents
+                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample() >= first_added)));
+        }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));
         self.contents.lose(&held);

@@ -169,8 +169,8 @@ impl PlanTask {
         self.spec = latest.as_of(serial).into_owned();
         if self.planner.spec.as_ref() != Some(&self.spec) {
             self.planner = Planner { spec: Some(self.spec.clone()), ..Planner::default() };
-}
-}
+        }
+    }
 
     fn newcomers(&self, released: Option<&SlicePlan>, share: Option<&Share>) -> Vec<SampleId> {
         let released = released.filter(|_| self.spec.rounds() == 1);
@@ -208,14 +208,8 @@ impl PlanTask {
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
     fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
-        let Target {
-            origin,
-            members,
-            goal: Some((portion, Stream::Exchange)),
-            is_filling,
-            leg,
-            ..
-        } = &self.target
+        let Target { origin, members, goal: Some((portion, Stream::Exchange)), is_filling, leg, .. } =
+            &self.target
         else {
             return None;
         };

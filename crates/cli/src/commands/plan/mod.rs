@@ -211,6 +211,10 @@ impl Args {
         let flags = &self.job;
         flags.check_workers(self.workers.count())?;
         ensure!(
+            self.train_s.is_none() || flags.grid.readers.is_none(),
+            "plan forecasts idle time only without --readers; leave that out for a guide, or use bench"
+        );
+        ensure!(
             flags.loss_burst <= 1 && flags.loss_for.is_empty() && flags.repair == RepairMode::Parity,
             "plan forecasts even, independent loss under parity repair; use bench for --loss-burst, --loss-for and --repair"
         );
@@ -258,7 +262,9 @@ impl Args {
         spinner.enable_steady_tick(Duration::from_millis(100));
         let forecast = self.epochs.map_or_else(|| steady_forecast(job), |epochs| forecast(job, epochs));
         spinner.finish_and_clear();
-        forecast.map_err(|error| anyhow!("{error}{}", job.spec.flags_that_fit(error.disk_bytes, job.members.count())))
+        forecast.map_err(|error| {
+            anyhow!("{error}{}", job.spec.flags_that_fit(error.disk_bytes, job.members.count()))
+        })
     }
 
     /// Forecasts the job under the other transports too, each with the scheme that it would then have.

@@ -3,7 +3,10 @@
 use std::fmt;
 
 use reshuffle_forecast::{Job, Transport, forecast, ring_link_bytes};
-use reshuffle_plan::{SchemeKind, grid::{Grid, GridSpec}};
+use reshuffle_plan::{
+    SchemeKind,
+    grid::{Grid, GridSpec},
+};
 use reshuffle_program::units::show_bytes;
 use serde::Serialize;
 
