@@ -49,7 +49,7 @@ def read(job, epoch):
 
 
 def launch(root, epochs, *flags, machines=4):
-    """Reads these epochs under `reshuffle run`. Returns each machine's keys, the status, and the head's log."""
+    """Reads epochs under `reshuffle run`. Returns each machine's keys, the status and the head's log."""
     head = ["--head", "127.0.0.1", "--port", free_port(range(2400, 7000, 2)) + 1]
 
     def on_machine(rank):

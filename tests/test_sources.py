@@ -22,7 +22,8 @@ def mixture(folder):
     samples |= {f"rows/rows.jsonl#{number}": row for number, row in enumerate(ROWS)}
     samples |= {f"books/books.bin#{number}": bytes([number, 1]) * 100 for number in range(32)}
     flags = [word for path in folder.iterdir() for word in ("--source", f"{path.stem}={path}")]
-    flags += ["--format", "books=tokens", "--window", "100", "--token-bytes", "2", "--repeat", "web=0.3", "--repeat", "books=2.5"]
+    flags += ["--format", "books=tokens", "--window", "100", "--token-bytes", "2"]
+    flags += ["--repeat", "web=0.3", "--repeat", "books=2.5"]
     return [*flags, "--readers", "8"], samples
 
 

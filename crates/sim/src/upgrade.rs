@@ -70,6 +70,7 @@ fn old_fields(
     );
     let is_current = course.serial == record.payload.serial();
     let course = if is_current { (course.jump.clone(), course.is_filling) } else { (None, *is_early) };
+    let spec = (spec.seed, spec.scheme, spec.spare, &spec.sizes, spec.corpus, &spec.classes);
     compact(&(term, (spec, roster, release, course), discards, None::<(Term, Seal)>, oldest))
 }
 

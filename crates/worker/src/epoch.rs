@@ -456,6 +456,7 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.first_later_position = plan.first_later_position;
@@ -528,7 +529,6 @@ impl EpochState {
         if mem::take(&mut self.has_new_release) {
             cache.distrust_hashes(now);
         }
-        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
         for sample in handed_over {
             cache.hand_over(sample);

@@ -621,3 +621,12 @@ fn a_sample_that_comes_in_wrong_parts_is_fetched_again_and_not_held_against_the_
     rig.deliver(0, 1);
     assert_eq!((rig.cache.damaged_samples(), rig.cache.plan().to_fetch()), (0, vec![0]));
 }
+
+#[test]
+fn a_sample_that_comes_in_parts_is_not_read_again() {
+    let mut rig = Rig::wanting(slice_of(1), 1, 5 * MIB + 7);
+    rig.accept(&[0], 1);
+    rig.accept(&[0], 0);
+    rig.run_only(|task| !is_check(task));
+    assert!(rig.cache.is_ready());
+}
