@@ -16,6 +16,8 @@ pub enum ClientError {
     Refused(#[from] Refusal),
     #[error("cannot read {key:?} from {}: {cause}; check that disk, and that this process may read it", file.display())]
     Unreadable { key: String, file: PathBuf, cause: io::Error },
+    #[error("cannot map the list of the slice from {}: {cause}; check this process's memory and ulimits", socket.display())]
+    Unmappable { socket: PathBuf, cause: io::Error },
     #[error("position {position} is outside this slice of {len} samples")]
     OutOfRange { position: usize, len: usize },
     #[error("{} did not answer as a worker does; check the path", socket.display())]

@@ -2,20 +2,22 @@
 
 use std::{
     env, fs,
-    io::{self, ErrorKind, Read},
-    os::unix::fs::MetadataExt,
+    io::{self, ErrorKind, IoSliceMut},
+    mem::MaybeUninit,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::Path,
     thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_folder::{Folder, refuse_taken_name};
+use reshuffle_list::MappedList;
 use reshuffle_wire::{
-    local::{Entry, Progress, Request, Response, SliceHeader},
+    local::{Progress, Request, Response},
     message::{self, DecodeError, LENGTH_BYTES},
 };
 use rustix::{
-    net::sockopt::socket_peercred,
+    net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt::socket_peercred},
     process::{getegid, geteuid, getgroups},
 };
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -33,15 +35,6 @@ const TICK: Duration = Duration::from_millis(50);
 /// A shorter timeout is stretched up to this, until the worker has said what it waits for. It needs a moment
 /// to learn that from the master.
 const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
-
-/// For each sample of its slice, a worker that is listing it may fall silent for this much longer: it passes over
-/// all of them now and then.
-const SILENCE_PER_SAMPLE: Duration = Duration::from_micros(1);
-
-pub enum Answer {
-    Slice(SliceHeader, Vec<Option<Entry>>),
-    Other(Response),
-}
 
 /// Why one connection brought no answer.
 enum Failure {
@@ -65,9 +58,8 @@ pub struct Exchange<'a> {
     progress: Progress,
     /// Whether `progress` names the real obstacle.
     knows_cause: bool,
-    /// While a slice is being listed, only silence ends the wait. Otherwise one that takes longer to list than the
-    /// timeout would never come, however often it was asked for.
-    listing_until: Option<Instant>,
+    /// The descriptor that came with the last answer.
+    attached: Option<OwnedFd>,
     on_wait: OnWait<'a>,
 }
 
@@ -76,7 +68,7 @@ impl<'a> Exchange<'a> {
         let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
         let started = Instant::now();
-        Self { socket, goal, started, timeout, progress, knows_cause: false, listing_until: None, on_wait }
+        Self { socket, goal, started, timeout, progress, knows_cause: false, attached: None, on_wait }
     }
 
     /// Returns once something listens on the socket.
@@ -96,11 +88,18 @@ impl<'a> Exchange<'a> {
     }
 
     /// Sends the request and waits for its answer, across restarts of the worker.
-    pub fn ask(&mut self, request: &Request) -> Result<Answer, ClientError> {
+    pub fn ask(&mut self, request: &Request) -> Result<Response, ClientError> {
         self.retry_while_lost(|exchange| {
             let stream = exchange.send(request)?;
             exchange.receive_answer(&stream)
         })
+    }
+
+    /// The list that came with the last answer, which has so many positions.
+    pub fn take_list(&mut self, count: u32) -> Result<MappedList, ClientError> {
+        let lost = || io::Error::other("its descriptor did not arrive, as when too many files are open");
+        let list = self.attached.take().ok_or_else(lost).and_then(|it| MappedList::new(it, count as usize));
+        list.map_err(|cause| ClientError::Unmappable { socket: self.socket.into(), cause })
     }
 
     /// Sends a request that has no answer, once. Returns whether it was sent.
@@ -162,7 +161,8 @@ impl<'a> Exchange<'a> {
         Ok(())
     }
 
-    fn receive_answer(&mut self, stream: &Socket) -> Result<Answer, Failure> {
+    fn receive_answer(&mut self, stream: &Socket) -> Result<Response, Failure> {
+        self.attached = None;
         loop {
             match self.receive(stream)? {
                 Response::Waiting(progress) => {
@@ -174,33 +174,9 @@ impl<'a> Exchange<'a> {
                     self.tick()?;
                 }
                 Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
-                Response::Slice(header) => {
-                    let entries = self.receive_entries(stream, header.count);
-                    self.listing_until = None;
-                    return Ok(Answer::Slice(header, entries?));
-                }
-                other => return Ok(Answer::Other(other)),
+                other => return Ok(other),
             }
         }
-    }
-
-    fn receive_entries(&mut self, stream: &Socket, count: u32) -> Result<Vec<Option<Entry>>, Failure> {
-        let longest_silence = EXPLAIN_WITHIN + SILENCE_PER_SAMPLE * count;
-        let (mut entries, count) = (Vec::new(), count as usize);
-        self.progress.waiting_for = format!("the worker at {} to list the slice", self.socket.display());
-        while entries.len() < count {
-            self.listing_until = Some(Instant::now() + longest_silence);
-            if !entries.is_empty() {
-                self.send_on(stream, &Request::NextPage)?;
-                self.report()?;
-            }
-            match self.receive(stream)? {
-                Response::Entries(more) if more.len() <= count - entries.len() => entries.extend(more),
-                Response::Refused(refusal) => return Err(ClientError::Refused(refusal).into()),
-                _ => return Err(self.protocol_error().into()),
-            }
-        }
-        Ok(entries)
     }
 
     fn receive(&mut self, stream: &Socket) -> Result<Response, Failure> {
@@ -216,9 +192,9 @@ impl<'a> Exchange<'a> {
         })
     }
 
-    fn fill(&mut self, mut stream: &Socket, mut buffer: &mut [u8]) -> Result<(), Failure> {
+    fn fill(&mut self, stream: &Socket, mut buffer: &mut [u8]) -> Result<(), Failure> {
         while !buffer.is_empty() {
-            match stream.read(buffer) {
+            match self.read_some(stream, buffer) {
                 Ok(0) => return Err(Failure::Lost(io::Error::other("it hung up"))),
                 Ok(read) => buffer = &mut buffer[read..],
                 Err(error) if is_timeout(&error) => self.tick()?,
@@ -226,6 +202,17 @@ impl<'a> Exchange<'a> {
             }
         }
         Ok(())
+    }
+
+    /// As `read`, and keeps a descriptor that comes with the bytes.
+    fn read_some(&mut self, stream: &Socket, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let read = recvmsg(stream, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+        if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() {
+            self.attached = descriptors.next();
+        }
+        Ok(read.bytes)
     }
 
     /// Reports progress, and fails if the caller has given up or the time is over.
@@ -248,7 +235,6 @@ impl<'a> Exchange<'a> {
     fn is_overdue(&self) -> bool {
         let least = if self.knows_cause { Duration::ZERO } else { EXPLAIN_WITHIN };
         self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(least))
-            && self.listing_until.is_none_or(|until| Instant::now() >= until)
     }
 }
 

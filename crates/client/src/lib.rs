@@ -9,6 +9,7 @@ mod exchange;
 mod files;
 mod fork;
 mod holdings;
+mod lists;
 mod mark;
 mod slice;
 mod wait;

@@ -8,15 +8,16 @@ use std::{
     time::Duration,
 };
 
-use once_cell::race::OnceBox;
+use reshuffle_list::ListEntry;
 use reshuffle_plan::{Epoch, JobId, Membership, grid::StepTable};
 use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
 
 use crate::{
     error::ClientError,
-    exchange::{Answer, Exchange},
+    exchange::Exchange,
     files::OpenFiles,
     fork::between_forks,
+    lists::Lists,
     wait::{OnWait, keep_waiting},
 };
 
@@ -39,8 +40,7 @@ const POSITIONS_PER_DISCARD: usize = 16_384;
 pub struct Slice {
     socket: PathBuf,
     pub(crate) header: SliceHeader,
-    /// Each is set once its sample has arrived. That takes no lock, which a fork could inherit held.
-    entries: Vec<OnceBox<Entry>>,
+    lists: Lists,
     files: OpenFiles,
 }
 
@@ -60,21 +60,17 @@ impl Slice {
     }
 
     pub(crate) fn request(socket: &Path, mut exchange: Exchange, ask: &Request) -> Result<Self, ClientError> {
-        let Answer::Slice(header, entries) = exchange.ask(ask)? else {
-            return Err(exchange.protocol_error());
-        };
-        let cell =
-            |entry: Option<Entry>| entry.map_or_else(OnceBox::new, |it| OnceBox::with_value(Box::new(it)));
-        let entries = entries.into_iter().map(cell).collect();
-        Ok(Self { socket: socket.into(), header, entries, files: OpenFiles::default() })
+        let Response::Slice(header) = exchange.ask(ask)? else { return Err(exchange.protocol_error()) };
+        let lists = Lists::new(exchange.take_list(header.count)?);
+        Ok(Self { socket: socket.into(), header, lists, files: OpenFiles::default() })
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.header.count as usize
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.len() == 0
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -117,12 +113,12 @@ impl Slice {
 
     /// The sample's key. After an early start it waits for the sample, which brings it.
     pub fn key(&self, position: usize, on_wait: OnWait) -> Result<&[u8], ClientError> {
-        Ok(&self.entry(position, on_wait)?.key)
+        Ok(self.entry(position, on_wait)?.key)
     }
 
     /// The BLAKE3 hash of the sample as it is stored. It waits as [`Slice::key`] does.
     pub fn hash(&self, position: usize, on_wait: OnWait) -> Result<&[u8; 32], ClientError> {
-        Ok(&self.entry(position, on_wait)?.hash)
+        Ok(self.entry(position, on_wait)?.hash)
     }
 
     /// The sample's bytes, verified, and decompressed if they were stored compressed.
@@ -138,61 +134,86 @@ impl Slice {
         reshuffle_compression::decompress(key, stored).map_err(|cause| self.unreadable(key, cause))
     }
 
-    /// The length of what [`Slice::read`] gives. A compressed sample's is in its own header, so a sample that may be
-    /// compressed is read and verified.
+    /// The length of what [`Slice::read`] gives. It waits as [`Slice::key`] does. The sample is read only if it may be
+    /// compressed and its worker has no note of its length, as when version 0.2.0 stored it.
     pub fn original_size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
-        let (key, stored_size) = (self.key(position, on_wait)?, self.size(position, on_wait)?);
-        if !reshuffle_compression::may_be_compressed(key) {
-            return Ok(stored_size);
+        let ListEntry { key, original_size, .. } = self.entry(position, on_wait)?;
+        if let Some(size) = original_size {
+            return Ok(size as usize);
         }
-        let mut stored = vec![0; stored_size];
+        let mut stored = vec![0; self.size(position, on_wait)?];
         self.read_into(position, &mut stored, on_wait)?;
-        reshuffle_compression::original_size(key, &stored).map_err(|cause| self.unreadable(key, cause))
+        let size = reshuffle_compression::original_size(key, &stored).map_err(|cause| self.unreadable(key, cause))?;
+        Ok(size.unwrap_or(stored.len()))
     }
 
-    /// The sample's length as it is stored. Waits only if the worker had no copy when it listed the slice.
+    /// The sample's length as it is stored. It waits as [`Slice::key`] does.
     pub fn size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
-        let entry = self.entry(position, on_wait)?;
-        let size = match &entry.extents {
-            Some(extents) => total_bytes(extents),
-            None => total_bytes(&self.locate(position, &mut self.repair_exchange(entry, on_wait))?),
-        };
+        let size = total_bytes(&self.entry(position, on_wait)?.extents);
         size.ok_or_else(|| ClientError::Protocol { socket: self.socket.clone() })
+    }
+
+    /// The sample's key and stored length, if they are known without waiting.
+    pub fn peek(&self, position: usize) -> Option<(&[u8], usize)> {
+        let entry = self.listed(position).ok()??;
+        Some((entry.key, total_bytes(&entry.extents)?))
+    }
+
+    /// Appends the first of these samples to `batch`, as [`Slice::read`] gives them, and returns where each ends. It
+    /// never waits for the worker: it stops at a sample that would, or that would take `batch` beyond `most_bytes`.
+    pub fn read_ready(&self, positions: &[usize], batch: &mut Vec<u8>, most_bytes: usize) -> Vec<usize> {
+        let mut append = |data: &File, position| {
+            let entry = self.listed(position).ok()?.filter(|entry| entry.is_readable)?;
+            let (start, size) = (batch.len(), total_bytes(&entry.extents)?);
+            most_bytes.checked_sub(start)?.checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
+            batch.resize(start + size, 0);
+            read_verified(data, &entry.extents, entry.hash, &mut batch[start..]).ok()?;
+            if let Some(original) = reshuffle_compression::decompress(entry.key, &batch[start..]).ok()? {
+                batch.truncate(start);
+                batch.extend(original);
+            }
+            Some(batch.len())
+        };
+        self.with_leased_data(|data| positions.iter().map_while(|&it| append(data, it)).collect()).unwrap_or_default()
+    }
+
+    /// Absent unless the lease file allows reading this slice.
+    fn with_leased_data<T>(&self, read: impl FnOnce(&File) -> T) -> Option<T> {
+        between_forks(|| {
+            let files = self.files.recent(&self.header).ok()?;
+            let is_leased = self.header.is_validation() || files.lease().ok()? == self.header.lease;
+            is_leased.then(|| read(&files.data))
+        })
     }
 
     /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored.
     /// A damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
         let entry = self.entry(position, on_wait)?;
-        let mut read_directly = |extents| {
-            self.files.recent(&self.header).is_ok_and(|files| {
-                (self.header.is_validation() || files.lease().is_ok_and(|lease| lease == self.header.lease))
-                    && read_verified(&files.data, extents, &entry.hash, buffer).is_ok()
-            })
-        };
-        if entry.extents.as_deref().is_some_and(|extents| between_forks(|| read_directly(extents))) {
+        let read = |data: &File| read_verified(data, &entry.extents, entry.hash, buffer);
+        if entry.is_readable && matches!(self.with_leased_data(read), Some(Ok(()))) {
             return Ok(());
         }
         // The lease file of a restarting worker may lag, so only the worker itself can refuse us.
-        let mut exchange = self.repair_exchange(entry, on_wait);
+        let mut exchange = self.repair_exchange(entry.key, on_wait);
         let mut outcome = Ok(());
         for attempt in 0..MAX_LOCATES {
             std::thread::sleep(LOCATE_PAUSE * attempt);
             let extents = self.locate(position, &mut exchange)?;
             outcome = between_forks(|| {
-                read_verified(&File::open(&self.header.data_file)?, &extents, &entry.hash, buffer)
+                read_verified(&File::open(&self.header.data_file)?, &extents, entry.hash, buffer)
             });
             if outcome.is_ok() {
                 break;
             }
         }
-        outcome.map_err(|cause| self.unreadable(&entry.key, cause))
+        outcome.map_err(|cause| self.unreadable(entry.key, cause))
     }
 
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
-        let checked = positions.into_iter().map(|position| self.cell(position).map(|_| position as u32));
+        let checked = positions.into_iter().map(|position| self.check(position).map(|()| position as u32));
         for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
@@ -216,29 +237,30 @@ impl Slice {
         ClientError::Unreadable { key, file, cause }
     }
 
-    fn cell(&self, position: usize) -> Result<&OnceBox<Entry>, ClientError> {
-        self.entries.get(position).ok_or(ClientError::OutOfRange { position, len: self.len() })
+    fn check(&self, position: usize) -> Result<(), ClientError> {
+        if position < self.len() { Ok(()) } else { Err(ClientError::OutOfRange { position, len: self.len() }) }
     }
 
-    /// Waits for the sample if it had not arrived when the slice was listed.
-    fn entry(&self, position: usize, on_wait: OnWait) -> Result<&Entry, ClientError> {
-        let cell = self.cell(position)?;
-        if let Some(entry) = cell.get() {
+    fn listed(&self, position: usize) -> Result<Option<ListEntry<'_>>, ClientError> {
+        self.check(position)?;
+        self.lists.get(position).map_err(|cause| ClientError::Unmappable { socket: self.socket.clone(), cause })
+    }
+
+    /// Waits for the sample if it is not in the list yet.
+    fn entry(&self, position: usize, on_wait: OnWait) -> Result<ListEntry<'_>, ClientError> {
+        if let Some(entry) = self.listed(position)? {
             return Ok(entry);
         }
         let goal = format!("sample {position} of epoch {}", self.epoch());
         let mut exchange = Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait);
         let request = Request::Await { lease: self.header.lease, position: position as u32 };
-        if let Answer::Other(Response::Entries(page)) = exchange.ask(&request)? {
-            for (cell, entry) in self.entries[position..].iter().zip(page.into_iter().map_while(|it| it)) {
-                cell.get_or_init(|| Box::new(entry));
-            }
-        }
-        cell.get().ok_or_else(|| exchange.protocol_error())
+        let Response::Listed = exchange.ask(&request)? else { return Err(exchange.protocol_error()) };
+        self.lists.add(exchange.take_list(self.header.count)?);
+        self.listed(position)?.ok_or_else(|| exchange.protocol_error())
     }
 
-    fn repair_exchange<'a>(&'a self, entry: &Entry, on_wait: OnWait<'a>) -> Exchange<'a> {
-        let goal = format!("sample {:?}", String::from_utf8_lossy(&entry.key));
+    fn repair_exchange<'a>(&'a self, key: &[u8], on_wait: OnWait<'a>) -> Exchange<'a> {
+        let goal = format!("sample {:?}", String::from_utf8_lossy(key));
         Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait)
     }
 
@@ -253,10 +275,11 @@ impl Slice {
         } else {
             Request::Locate { lease: header.lease, position }
         };
-        match exchange.ask(&request)? {
-            Answer::Other(Response::Located(Entry { extents: Some(extents), .. })) => Ok(extents.into_vec()),
-            _ => Err(exchange.protocol_error()),
-        }
+        let Response::Located(Entry { extents: Some(extents), .. }) = exchange.ask(&request)? else {
+            return Err(exchange.protocol_error());
+        };
+        self.lists.add(exchange.take_list(header.count)?);
+        Ok(extents.into_vec())
     }
 }
 

@@ -10,7 +10,7 @@ use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, Validation
 
 use crate::{
     error::ClientError,
-    exchange::{Answer, Exchange},
+    exchange::Exchange,
     holdings,
     slice::Slice,
     wait::OnWait,
@@ -68,7 +68,7 @@ impl Worker {
     pub fn identify(&self, timeout: Option<Duration>, on_wait: OnWait) -> Result<Identity, ClientError> {
         let mut exchange = Exchange::new(&self.socket, "the worker".into(), timeout, on_wait);
         match exchange.ask(&Request::Identify)? {
-            Answer::Other(Response::Identity { name, job }) => Ok(Identity { name, job }),
+            Response::Identity { name, job } => Ok(Identity { name, job }),
             _ => Err(exchange.protocol_error()),
         }
     }

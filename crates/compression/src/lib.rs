@@ -61,20 +61,17 @@ pub fn is_compressed(key: &[u8], stored: &[u8]) -> bool {
 
 /// The original of a stored sample, or `None` if it is stored as it is.
 pub fn decompress(key: &[u8], stored: &[u8]) -> io::Result<Option<Vec<u8>>> {
-    if !is_compressed(key, stored) {
-        return Ok(None);
-    }
-    let bytes = original_size(key, stored)?;
+    let Some(bytes) = original_size(key, stored)? else { return Ok(None) };
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&stored[TAG_BYTES..], bytes)).map(Some)
 }
 
-/// The length of a stored sample's original.
-pub fn original_size(key: &[u8], stored: &[u8]) -> io::Result<usize> {
+/// The length of a stored sample's original, or `None` if it is stored as it is. This reads only its header.
+pub fn original_size(key: &[u8], stored: &[u8]) -> io::Result<Option<usize>> {
     if !is_compressed(key, stored) {
-        return Ok(stored.len());
+        return Ok(None);
     }
     match zstd::zstd_safe::get_frame_content_size(&stored[TAG_BYTES..]) {
-        Ok(Some(bytes)) if bytes <= MAX_SAMPLE_BYTES as u64 => Ok(bytes as usize),
+        Ok(Some(bytes)) if bytes <= MAX_SAMPLE_BYTES as u64 => Ok(Some(bytes as usize)),
         _ => Err(io::Error::other("its compressed form gives no size, or too large a one")),
     }
 }

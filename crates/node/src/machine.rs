@@ -1,8 +1,9 @@
 //! What a node is to whatever runs it.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{sync::Arc, net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_list::List;
 use reshuffle_multicast::datagram::{ReceiverId, UnsealedBurst};
 use reshuffle_wire::{
     access::Role,
@@ -72,6 +73,11 @@ pub enum Action {
         link: LinkId,
         head: Bytes,
         tail: Pieces,
+    },
+    /// Hands the trainer on this link a descriptor of the list, no later than the next message.
+    Attach {
+        link: LinkId,
+        list: Arc<List>,
     },
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),

@@ -3,13 +3,13 @@
 
 mod row;
 
-use std::{ops::ControlFlow, path::PathBuf, time::Duration};
+use std::{mem, ops::ControlFlow, path::PathBuf, time::Duration};
 
 use pyo3::{
     exceptions::{PyIndexError, PyValueError},
     import_exception,
     prelude::*,
-    types::PyBytes,
+    types::{PyBytes, PyString},
 };
 use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Progress, Refusal};
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
@@ -22,6 +22,9 @@ import_exception!(reshuffle.errors, SliceExpired);
 import_exception!(reshuffle.errors, Timeout);
 import_exception!(reshuffle.errors, Unreachable);
 import_exception!(reshuffle.errors, Unreadable);
+
+/// Samples are read together up to this much, which stays in the processor's cache and with the allocator.
+const BATCH_BYTES: usize = 64 << 10;
 
 #[pymodule]
 mod _native {
@@ -109,6 +112,9 @@ impl Worker {
 #[pyclass(frozen, weakref, module = "reshuffle._native")]
 struct Slice(client::Slice);
 
+/// (key, sample)
+type Item<'py> = (Bound<'py, PyString>, Bound<'py, PyBytes>);
+
 #[pymethods]
 impl Slice {
     #[staticmethod]
@@ -163,8 +169,34 @@ impl Slice {
         self.0.len()
     }
 
-    fn key(&self, py: Python, position: usize) -> PyResult<&[u8]> {
-        blocking(py, None, |on_wait| self.0.key(position, on_wait))
+    /// Bytes that are not UTF-8 appear as in `os.fsdecode`.
+    fn key<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyString>> {
+        let key = match self.0.peek(position) {
+            Some((key, _)) => key,
+            None => blocking(py, None, |on_wait| self.0.key(position, on_wait))?,
+        };
+        match str::from_utf8(key) {
+            Ok(key) => Ok(PyString::new(py, key)),
+            Err(_) => PyString::from_encoded_object(&PyBytes::new(py, key), Some(c"utf-8"), Some(c"surrogateescape")),
+        }
+    }
+
+    /// (key, sample) for the first of the positions: as many as are small and ready, and at least one.
+    fn read_some<'py>(&self, py: Python<'py>, positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
+        let Some(&first) = positions.first() else { return Ok(Vec::new()) };
+        let (mut batch, mut ends) = (Vec::new(), Vec::new());
+        if self.0.peek(first).is_some_and(|(_, size)| size <= BATCH_BYTES / 4) {
+            batch.reserve(BATCH_BYTES);
+            ends = py.detach(|| self.0.read_ready(&positions, &mut batch, BATCH_BYTES));
+        }
+        if ends.is_empty() {
+            return Ok(vec![(self.key(py, first)?, self.read(py, first)?)]);
+        }
+        let mut start = 0;
+        let item = |(position, end)| {
+            Ok((self.key(py, position)?, PyBytes::new(py, &batch[mem::replace(&mut start, end)..end])))
+        };
+        positions.into_iter().zip(ends).map(item).collect()
     }
 
     fn size(&self, py: Python, position: usize) -> PyResult<usize> {
@@ -173,7 +205,10 @@ impl Slice {
 
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
     fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
-        let size = blocking(py, None, |on_wait| self.0.size(position, on_wait))?;
+        let size = match self.0.peek(position) {
+ Some((_, size)) => size,
+ None => blocking(py, None, |on_wait| self.0.size(position, on_wait))?,
+};
         let mut decompressed = None;
         let stored = PyBytes::new_with(py, size, |buffer| {
             decompressed = blocking(py, None, |on_wait| {
@@ -257,7 +292,7 @@ fn exception(error: ClientError) -> PyErr {
         ClientError::Refused(Refusal::Removed(_)) => Removed::new_err(message),
         ClientError::Refused(Refusal::OtherMembers(_)) => MembershipMismatch::new_err(message),
         ClientError::Refused(_) => Refused::new_err(message),
-        ClientError::Unreadable { .. } => Unreadable::new_err(message),
+        ClientError::Unreadable { .. } | ClientError::Unmappable { .. } => Unreadable::new_err(message),
         ClientError::OutOfRange { .. } => PyIndexError::new_err(message),
         ClientError::Interrupted | ClientError::Protocol { .. } | ClientError::OtherVersion { .. } => {
             Error::new_err(message)

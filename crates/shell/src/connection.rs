@@ -1,8 +1,9 @@
 //! One link: a stream, the message that is arriving on it, and the bytes that wait to be sent.
 
-use std::{io, net::IpAddr, time::Duration};
+use std::{sync::Arc, io, net::IpAddr, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_list::List;
 use reshuffle_node::Time;
 use reshuffle_wire::access::Role;
 
@@ -78,6 +79,13 @@ impl Connection {
         match &self.phase {
             Phase::Resolving => None,
             Phase::Open(stream) => stream.caller(),
+        }
+    }
+
+    /// As [`Stream::attach`].
+    pub fn attach(&mut self, list: Arc<List>) {
+        if let Phase::Open(stream) = &mut self.phase {
+            stream.attach(list);
         }
     }
 

@@ -20,6 +20,7 @@ pub mod security;
 mod sender_threads;
 mod socket;
 mod stream;
+mod unix_stream;
 
 pub use disk_threads::DiskThreads;
 pub use network::{InterfaceOptions, Network};

@@ -1,11 +1,12 @@
 //! All the links of a node: which can be read, which have bytes to write, and which have broken. Also keeps
 //! the bounds that hold over all of them, by breaking the links that exceed one.
 
-use std::{collections::BTreeSet, io, net::IpAddr};
+use std::{sync::Arc, collections::BTreeSet, io, net::IpAddr};
 
 use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::event::Event;
+use reshuffle_list::List;
 use reshuffle_node::{LinkId, Memory, Time};
 use reshuffle_wire::access::Role;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -55,6 +56,13 @@ impl Links {
     /// As [`Connection::host`].
     pub fn host(&self, link: LinkId) -> Option<IpAddr> {
         self.connections.get(&link)?.host
+    }
+
+    /// As [`Stream::attach`](crate::stream::Stream::attach).
+    pub fn attach(&mut self, link: LinkId, list: Arc<List>) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            connection.attach(list);
+        }
     }
 
     /// The role that whoever dialled this link has proved.

@@ -527,6 +527,7 @@ impl Network {
                     self.traffic.sent_bytes +=
                         self.links.send(now, link, std::iter::once(head).chain(tail)) as u64;
                 }
+                Action::Attach { link, list } => self.links.attach(link, list),
                 Action::Close(link) => {
                     self.multicast.take_if(|multicast| multicast.id == link);
                     self.listen_link.take_if(|own| *own == link);

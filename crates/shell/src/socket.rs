@@ -9,7 +9,7 @@ use mio::{
 use reshuffle_folder::Folder;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::{
+use crate::{unix_stream::UnixStream, 
     resolver::{Dial, resolve},
     security::Security,
     stream::Stream,
@@ -64,7 +64,7 @@ impl Listener {
     pub fn accept(&self, security: &Security) -> io::Result<Box<dyn Stream>> {
         match self {
             Self::Tcp(listener) => security.accepted(with_options(listener.accept()?.0)?),
-            Self::Unix(listener) => Ok(Box::new(listener.accept()?.0)),
+            Self::Unix(listener) => Ok(Box::new(UnixStream::new(listener.accept()?.0))),
         }
     }
 }

@@ -1,14 +1,15 @@
 //! What the event loop needs from a socket, with or without TLS.
 
-use std::{
+use std::{sync::Arc, 
     io::{self, Read, Write},
     os::fd::AsRawFd,
 };
 
 use mio::{
     event::Source,
-    net::{TcpStream, UnixStream},
+    net::TcpStream,
 };
+use reshuffle_list::List;
 use reshuffle_wire::access::Role;
 
 /// Bounds [`Stream::wake_after`], since the kernel grows a socket's buffer to hold what is awaited.
@@ -29,6 +30,9 @@ pub trait Stream: Read + Write + Send {
     fn caller(&self) -> Option<Role> {
         None
     }
+
+    /// Passes the list's descriptor with the next bytes that are written. Only a Unix socket can.
+    fn attach(&mut self, _list: Arc<List>) {}
 
     /// Keeps the poll silent until this many bytes can be read, or the stream ends. With 0, any will do.
     fn wake_after(&mut self, _bytes: usize) -> io::Result<()> {
@@ -56,11 +60,5 @@ impl Stream for TcpStream {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
-    }
-}
-
-impl Stream for UnixStream {
-    fn source(&mut self) -> &mut dyn Source {
-        self
     }
 }

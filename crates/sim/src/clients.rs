@@ -20,7 +20,7 @@ use reshuffle_wire::{
     message,
 };
 
-use crate::{launcher::Launcher, network::Host, random::Random};
+use crate::{launcher::Launcher, lists::{Attachments, Lists}, network::Host, random::Random};
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -32,6 +32,7 @@ pub const MAX_LOCATES: u32 = 8;
 pub struct Folder {
     pub disk: MemoryDisk,
     pub lease: Arc<AtomicU64>,
+    pub attachments: Attachments,
 }
 
 pub struct TrainerConfig {
@@ -63,11 +64,11 @@ pub struct Trainer {
 struct Reading {
     release: Release,
     header: SliceHeader,
-    entries: Vec<Option<Entry>>,
+    lists: Lists,
     position: u32,
     locates: u32,
     /// The worker has just vouched for the next sample, so the lease file need not agree.
-    located: bool,
+    located: Option<Entry>,
 }
 
 impl Trainer {
@@ -86,7 +87,7 @@ impl Trainer {
         }
     }
 
-    fn host(&self) -> Host {
+    pub fn host(&self) -> Host {
         Host::Trainer(self.config.worker, self.config.rank.index)
     }
 
@@ -124,14 +125,15 @@ impl Trainer {
         let (lease, ranks) = (reading.header.lease, u32::from(self.config.rank.of));
         let mut positions = Vec::new();
         for _ in 0..=reading.header.count / ranks / 2 {
-            let Some(entry) = reading.entries.get(reading.position as usize) else { break };
-            let Some(entry) = entry else {
+            if reading.position >= reading.header.count {
+                break;
+            }
+            let may_read = reading.located.is_some() || self.config.folder.lease.load(Relaxed) == lease.0;
+            let Some(entry) = reading.located.take().or_else(|| reading.lists.entry(reading.position as usize)) else {
                 self.ask(Request::Await { lease, position: reading.position }, out);
                 self.reading = Some(reading);
                 return;
             };
-            let may_read =
-                std::mem::take(&mut reading.located) || self.config.folder.lease.load(Relaxed) == lease.0;
             let extents = entry.extents.as_ref().filter(|_| may_read);
             let bytes = extents.and_then(|extents| self.config.folder.disk.read_extents(extents));
             if bytes.is_none_or(|bytes| blake3::hash(&bytes) != entry.hash) {
@@ -181,34 +183,30 @@ impl Trainer {
         // A worker that is behind the times may hand over a release that the launcher is done with.
         let release = unread
             .filter(|unread| (unread.portion(), &unread.members) == (header.portion(), &header.members));
-        let (entries, locates, located) = Default::default();
+        let (lists, locates, located) = Default::default();
         self.reading =
-            release.cloned().map(|release| Reading { release, header, entries, position, locates, located });
+            release.cloned().map(|release| Reading { release, header, lists, position, locates, located });
     }
 }
 
 impl Machine for Trainer {
-    fn receive(&mut self, now: Time, _: LinkId, body: Bytes, out: &mut Outbox) {
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         self.has_lost_touch = false;
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.reading) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => self.begin(header),
-            (Response::Entries(page), Some(reading))
-                if matches!(self.pending, Some(Request::Await { .. })) =>
-            {
-                let position = reading.position as usize;
-                reading.entries.splice(position..position + page.len(), page);
-            }
-            (Response::Entries(entries), Some(reading)) => reading.entries.extend(entries),
+            (Response::Listed, Some(_)) => {}
             (Response::Located(entry), Some(reading)) => {
-                reading.entries[reading.position as usize] = Some(entry);
-                (reading.located, reading.locates) = (true, reading.locates + 1);
+                (reading.located, reading.locates) = (Some(entry), reading.locates + 1);
             }
             _ => self.reading = None,
         }
-        match &self.reading {
-            Some(reading) if reading.entries.len() < reading.header.count as usize => {}
-            Some(_) => self.pending = None,
+        let list = self.config.folder.attachments.take(self.host(), link);
+        match &mut self.reading {
+            Some(reading) => {
+                reading.lists.add(list);
+                self.pending = None;
+            }
             None => {
                 self.hang_up(out);
                 self.rest_until = now + LOOK_UP_EVERY;
@@ -217,7 +215,6 @@ impl Machine for Trainer {
     }
 
     fn closed(&mut self, now: Time, _: LinkId, _: &mut Outbox) {
-        self.reading.take_if(|reading| reading.entries.len() < reading.header.count as usize);
         self.has_lost_touch = true;
         (self.link, self.pending, self.rest_until) = (None, None, now + REDIAL_AFTER);
     }

@@ -24,6 +24,7 @@ mod impostor;
 mod inject;
 mod judge;
 mod launcher;
+mod lists;
 mod launches;
 mod ledger;
 mod masters;

@@ -110,7 +110,8 @@ impl Scenario {
                 data: "data".into(),
                 lease: "lease".into(),
                 write_lease,
-                has_had_a_slice: Arc::new(|_| false),
+                new_list: reshuffle_list::List::private,
+has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Duration::ZERO,
         };

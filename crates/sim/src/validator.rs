@@ -13,6 +13,7 @@ use reshuffle_wire::{
 use crate::{
     clients::{Folder, MAX_LOCATES, Trainer, dial, send},
     launcher::Launcher,
+    lists::Lists,
     network::Host,
     random::Random,
 };
@@ -31,7 +32,9 @@ pub struct Validator {
 
 struct Pass {
     header: SliceHeader,
-    entries: Vec<Option<Entry>>,
+    lists: Lists,
+    /// What the worker has just said of the next sample.
+    located: Option<Entry>,
     position: usize,
     locates: u32,
 }
@@ -66,13 +69,14 @@ impl Validator {
             let bytes = entry.extents.as_ref().and_then(|extents| self.folder.disk.read_extents(extents));
             bytes.is_some_and(|bytes| blake3::hash(&bytes) == entry.hash)
         };
-        while pass.entries.get(pass.position).is_some_and(|entry| entry.as_ref().is_some_and(is_intact)) {
+        let count = pass.header.count as usize;
+        while pass.position < count && pass.located.take().or_else(|| pass.lists.entry(pass.position)).as_ref().is_some_and(is_intact) {
             (pass.position, pass.locates) = (pass.position + 1, 0);
         }
         if pass.locates == MAX_LOCATES {
             let line = format!("cannot read validation position {}, though it was located", pass.position);
             out.actions.push(Action::Exit(Exit::Fatal(line)));
-        } else if pass.position < pass.entries.len() {
+        } else if pass.position < count {
             let (members, position) = (Some(pass.header.members.clone()), Some(pass.position as u32));
             self.ask(ValidationRequest { members, position }, out);
             self.pass = Some(pass);
@@ -88,26 +92,26 @@ impl Machine for Validator {
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.pass) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => {
-                self.pass = Some(Pass { header, entries: Vec::new(), position: 0, locates: 0 });
+                self.pass = Some(Pass { header, lists: Lists::default(), located: None, position: 0, locates: 0 });
             }
-            (Response::Entries(page), Some(pass)) => pass.entries.extend(page),
             (Response::Located(entry), Some(pass)) => {
-                (pass.entries[pass.position], pass.locates) = (Some(entry), pass.locates + 1);
+                (pass.located, pass.locates) = (Some(entry), pass.locates + 1);
             }
             _ => self.pass = None,
         }
-        if self.pass.as_ref().is_none_or(|pass| pass.entries.len() == pass.header.count as usize) {
-            out.actions.extend(self.asking.take().map(Action::Close));
-            // Faults may come between the listing and the reads.
-            self.due_at = now + self.random.millis(1..3000);
+        let list = self.folder.attachments.take(self.trainer.host(), link);
+        if let Some(pass) = &mut self.pass {
+            pass.lists.add(list);
         }
+        out.actions.extend(self.asking.take().map(Action::Close));
+        // Faults may come between the listing and the reads.
+        self.due_at = now + self.random.millis(1..3000);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         if self.asking.take_if(|asking| *asking == link).is_none() {
             return self.trainer.closed(now, link, out);
         }
-        self.pass.take_if(|pass| pass.entries.len() < pass.header.count as usize);
         self.due_at = now + self.random.millis(100..1000);
     }
 

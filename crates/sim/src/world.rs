@@ -1,6 +1,6 @@
 //! The clock, and the loop that does for every process what the shell does for a real one.
 
-use std::{
+use std::{sync::Arc, 
     cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     fmt,
@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use reshuffle_list::List;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     control::ToMaster,
@@ -317,6 +318,7 @@ impl World {
             match action {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
+                Action::Attach { link, list } => self.attach(host, link, list),
                 Action::Follow(_) | Action::TrySmallPackets => {}
                 Action::Listen(link) => {
                     let body = message::encode(&Listening(Ok(host.to_string()))).slice(LENGTH_BYTES..);
@@ -375,6 +377,14 @@ impl World {
             self.transmit(end.other(), Packet::Message(body));
         }
         Ok(())
+    }
+
+    fn attach(&mut self, host: Host, link: LinkId, list: Arc<List>) {
+        let (Some(&end), Host::Worker(worker)) = (self.processes[&host].ends.get(&link), host) else { return };
+        if let Some(trainers_link) = *self.network.link(end.other()) {
+            self.folders[worker].attachments.put(end.peer, trainers_link, list.clone());
+        }
+        self.judge.attached(worker, list);
     }
 
     /// The process no longer has this end open.

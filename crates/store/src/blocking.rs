@@ -13,7 +13,7 @@ use crate::{
     error::{DiskError, OpenError},
     holdings::Round,
     resize::IndexGrowth,
-    space::Extents,
+    record::Description,
     store::{Store, Verdict},
     tasks::Source,
     verified::Verified,
@@ -22,14 +22,6 @@ use crate::{
 pub struct BlockingStore {
     store: Store,
     disk: Box<dyn Disk>,
-}
-
-/// All that a trainer needs to read and check a sample.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub key: Vec<u8>,
-    pub hash: [u8; 32],
-    pub extents: Extents,
 }
 
 impl BlockingStore {
@@ -106,11 +98,12 @@ impl BlockingStore {
     }
 
     /// Absent if the sample is not held, or its record is damaged, in which case it is dropped.
-    pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Location> {
-        let sample = sample.into();
-        let listed = self.store.begin_list([sample]).run(&*self.disk);
-        let (_, Verdict::Intact(name)) = self.store.finish_list(listed).pop()? else { return None };
-        Some(Location { key: name.key, hash: name.hash, extents: self.store.extents_of(sample)? })
+    pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Description> {
+        let mut task = Default::default();
+        self.store.describe_in(&mut task, sample);
+        let (described, mut descriptions) = task.run(&*self.disk);
+        self.store.finish_describing(described);
+        descriptions.pop()?
     }
 }
 

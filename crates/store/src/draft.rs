@@ -5,19 +5,20 @@ use std::ops::Range;
 
 use reshuffle_plan::RecordLabel;
 
-use crate::space::Extents;
+use crate::{original_size::OriginalSize, space::Extents};
 
 #[derive(Debug)]
 pub(crate) struct Draft {
     pub label: RecordLabel,
     pub extents: Extents,
+    pub original_size: OriginalSize,
     /// The bytes that are still to come, in order.
     pub gaps: Vec<Range<u64>>,
 }
 
 impl Draft {
     pub fn new(label: RecordLabel, extents: Extents) -> Self {
-        Self { gaps: std::iter::once(0..label.size).collect(), label, extents }
+        Self { gaps: std::iter::once(0..label.size).collect(), label, extents, original_size: OriginalSize::UNKNOWN }
     }
 
     pub fn fill(&mut self, part: Range<u64>) {

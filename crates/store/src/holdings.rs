@@ -1,7 +1,7 @@
 //! Where each held sample lies, and how far it can be trusted. Keys and hashes stay on disk, so most samples
 //! take 44 bytes here.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, sync::mpsc};
 
 use reshuffle_plan::RecordId;
 use rustc_hash::FxHashMap;
@@ -41,6 +41,7 @@ pub(crate) struct Holdings {
     key_bytes: u64,
     extents: u64,
     unverified: usize,
+    watchers: Vec<mpsc::Sender<RecordId>>,
 }
 
 /// A [`Held`] with only its first extent's offset.
@@ -126,11 +127,18 @@ impl Holdings {
         }
     }
 
+    pub fn watch_removals(&mut self) -> mpsc::Receiver<RecordId> {
+        let (watcher, removals) = mpsc::channel();
+        self.watchers.push(watcher);
+        removals
+    }
+
     pub fn remove(&mut self, sample: RecordId) -> Option<Held> {
         let packed = self.packed.remove(&sample)?;
         let held = self.unpack(sample, &packed);
         self.split.remove(&sample);
         self.unverified -= usize::from(held.verified_in.is_none());
+        self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
         self.extents -= held.extents.len() as u64;
         Some(held)

@@ -16,7 +16,7 @@
 //! |---|---|---|
 //! | write, grow, shrink | one of them | room that was freed is reused only after the last write to it has ended |
 //! | sync, shrink | one of them | the kernel reports a failed write to only one sync |
-//! | check, list | any number | an outcome counts only if the copy that was read is still the one held |
+//! | check, describe | any number | an outcome counts only if the copy that was read is still the one held |
 //!
 //! There is no log, and no order among writes. Nothing that a held sample depends on is ever changed, and
 //! after a restart a sample counts as unverified until its bytes have been hashed. So whatever part of the
@@ -31,6 +31,7 @@ mod header;
 mod holdings;
 mod index;
 mod index_file;
+mod original_size;
 mod read_back;
 mod record;
 mod recover;
@@ -43,12 +44,12 @@ pub mod tasks;
 mod verified;
 mod writeback;
 
-pub use blocking::{BlockingStore, Location};
+pub use blocking::BlockingStore;
 pub use disk::{Disk, File, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, free_bytes};
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
-pub use record::Name;
+pub use record::Description;
 pub use recover::ReadErrors;
 pub use repack::Repack;
 pub use reshuffle_plan::Label;

@@ -14,7 +14,7 @@ use reshuffle_plan::{JobId, Label, RecordId};
 use serde::Serialize;
 use twox_hash::XxHash3_64;
 
-use crate::space::Extents;
+use crate::{original_size::OriginalSize, space::Extents};
 
 /// Records start at multiples of this.
 pub(crate) const CELL_BYTES: u64 = 8;
@@ -30,11 +30,14 @@ pub(crate) fn job_tag(job: JobId) -> JobTag {
     std::array::from_fn(|i| job.0[i])
 }
 
-/// What a trainer needs to know of a sample, besides where it lies.
+/// All that a trainer needs to read and check a sample.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Name {
+pub struct Description {
     pub key: Vec<u8>,
     pub hash: [u8; 32],
+    pub extents: Extents,
+    /// The length after decompression. Absent if only the sample itself can tell.
+    pub original_size: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -47,6 +50,9 @@ pub(crate) struct IndexRecord {
     pub key: Vec<u8>,
     /// Their lengths add up to the sample's size.
     pub extents: Extents,
+    /// A record without it ends here, or in zeros, and both read as unknown.
+    #[serde(skip_serializing_if = "OriginalSize::is_unknown")]
+    pub original_size: OriginalSize,
 }
 
 /// A record's place in the index, in cells.
@@ -102,6 +108,12 @@ impl IndexRecord {
         (self.key.len() <= Label::MAX_KEY_BYTES && bytes < CELL_BYTES << LEN_BITS).then_some(bytes)
     }
 
+    /// Leaves out the original size, if the slot has no room for it.
+    pub fn fitted_to(self, slot: Slot) -> Self {
+        let fits = self.slot_bytes().is_some_and(|bytes| bytes <= slot.len());
+        if fits { self } else { Self { original_size: OriginalSize::UNKNOWN, ..self } }
+    }
+
     pub fn encode(&self, slot: Slot) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(slot.len() as usize);
         bytes.resize(PREFIX_BYTES, 0);
@@ -122,11 +134,12 @@ impl IndexRecord {
     }
 
     fn from_fields(fields: &[u8]) -> Option<Self> {
-        let (job, sequence, sample, hash, key, extents): (_, _, _, _, &[u8], Vec<(u64, u64)>) =
+        let ((job, sequence, sample, hash, key, extents), rest) =
             // Not straight into `Extents`, which would reserve whatever length the bytes claim.
-            postcard::from_bytes(fields).ok()?;
+            postcard::take_from_bytes::<(_, _, _, _, &[u8], Vec<(u64, u64)>)>(fields).ok()?;
+        let original_size = postcard::from_bytes(rest).unwrap_or(OriginalSize::UNKNOWN);
         let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
-        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into() })
+        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into(), original_size })
     }
 }
 

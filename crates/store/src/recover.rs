@@ -83,7 +83,8 @@ impl Store {
             written_before: 1,
             durable_before: 1,
             first_sequence: claims.last().map_or(0, |(sequence, _)| *sequence),
-            is_writing: false,
+            has_noted_sizes: false,
+is_writing: false,
             is_syncing: false,
         };
         let torn = store.adopt(disk, claims);
@@ -204,6 +205,7 @@ mod tests {
                     hash,
                     key: vec![],
                     extents: extents.into(),
+original_size: Default::default(),
                 };
                 let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
                 for (at, byte) in edits {

@@ -3,7 +3,7 @@
 //! A held sample is first *placed*, then *written*, then *durable*. Copies are numbered as they are placed, so
 //! two marks in that series say how far each has got.
 
-use std::{collections::BTreeMap, io, mem, ops::Range};
+use std::{collections::BTreeMap, io, mem, ops::Range, sync::mpsc::Receiver};
 
 use bytes::Bytes;
 use reshuffle_plan::{Cohort, RecordId, RecordLabel, SampleId};
@@ -15,11 +15,12 @@ use crate::{
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
-    record::{IndexRecord, Name, job_tag},
+    original_size::OriginalSize,
+record::{IndexRecord, job_tag},
     runs::Runs,
     space::{Extents, Space},
     tasks::{
-        CheckTask, Checked, Chunk, Finding, LabelTask, ListTask, Listed, ReadTask, Source, SyncTask, Synced,
+        CheckTask, Checked, Chunk, DescribeTask, Described, Finding, LabelTask, ReadTask, Source, SyncTask, Synced,
         WriteTask, Written,
     },
     verified::Verified,
@@ -45,6 +46,8 @@ pub struct Store {
     pub(crate) durable_before: CopyId,
     /// A record's sequence number is this plus its copy's number.
     pub(crate) first_sequence: u64,
+    /// Records hold original sizes, so those of moved samples need room for one.
+    pub(crate) has_noted_sizes: bool,
     /// A write, a grow or a shrink has been handed out.
     pub(crate) is_writing: bool,
     /// A sync or a shrink has.
@@ -182,7 +185,8 @@ impl Store {
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
         let (label, bytes) = sample.into_parts();
         let extents = self.allocate(&label, cohort)?;
-        self.hold(label, extents.clone(), cohort, Some(round))?;
+        let original_size = OriginalSize::of(&label, &bytes, true);
+        self.hold(label, extents.clone(), original_size, cohort, Some(round))?;
         self.add_chunk(extents, 0, bytes);
         Ok(())
     }
@@ -202,11 +206,15 @@ impl Store {
         let draft = self.drafts.get_mut(&label.record).filter(|it| it.label == *label && end <= label.size);
         let draft = draft.ok_or(Rejected::ForeignPart)?;
         draft.fill(offset..end);
+        if offset == 0 {
+            draft.original_size = OriginalSize::of(label, &bytes, false);
+        }
+        let original_size = draft.original_size;
         let (extents, is_whole) = (draft.extents.clone(), draft.gaps.is_empty());
         self.add_chunk(extents.clone(), offset, bytes);
         if is_whole {
             self.drafts.remove(&label.record);
-            self.hold(label.clone(), extents, Cohort::OF_ONE, None)?;
+            self.hold(label.clone(), extents, original_size, Cohort::OF_ONE, None)?;
         }
         Ok(())
     }
@@ -296,9 +304,14 @@ impl Store {
         verdicts
     }
 
-    /// Leaves out the samples that are not written.
-    pub fn begin_list(&self, samples: impl IntoIterator<Item = impl Into<RecordId>>) -> ListTask {
-        ListTask { copies: samples.into_iter().filter_map(|sample| self.written(sample.into())).collect() }
+    /// Adds the sample to the task, if it is written. Returns whether it is.
+    pub fn describe_in(&self, task: &mut DescribeTask, sample: impl Into<RecordId>) -> bool {
+        self.written(sample.into()).map(|held| task.copies.push(held)).is_some()
+    }
+
+    /// From now on, names each held sample that is removed or moved. The receiver must be drained, or dropped.
+    pub fn watch_departures(&mut self) -> Receiver<RecordId> {
+        self.held.watch_removals()
     }
 
     /// Leaves out the samples that are not written.
@@ -306,8 +319,9 @@ impl Store {
         LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 
-    pub fn finish_list(&mut self, listed: Listed) -> Vec<(RecordId, Verdict<Name>)> {
-        self.judge(listed.copies)
+    /// In the order in which the samples were added.
+    pub fn finish_describing(&mut self, described: Described) -> Vec<(RecordId, Verdict)> {
+        self.judge(described.copies)
     }
 
     pub(crate) fn begin_write_or_erasure(&mut self) -> WriteTask {
@@ -370,12 +384,14 @@ impl Store {
         &mut self,
         label: RecordLabel,
         extents: Extents,
+        original_size: OriginalSize,
         cohort: Cohort,
         round: Option<Round>,
     ) -> Result<(), Rejected> {
         let RecordLabel { record: sample, hash, key, .. } = label;
         let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
-        let record = IndexRecord { job, sequence, sample, hash, key, extents };
+        let record = IndexRecord { job, sequence, sample, hash, key, extents, original_size };
+        self.has_noted_sizes |= !original_size.is_unknown();
         let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
             self.space.free_all(&record.extents);
             return Err(Rejected::RecordTooLong);

@@ -2,8 +2,9 @@
 //!
 //! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
 //! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
+//! It says so in the slice's list, which all trainers map. Its descriptor comes with `Slice`, `Listed` and `Located`.
 //!
-//! Any change to these messages or to the lease file needs a new [version](crate::version::TRAINERS).
+//! Any change to these messages, the list or the lease file needs a new [version](crate::version::TRAINERS).
 
 use std::{path::PathBuf, time::Duration};
 
@@ -52,14 +53,11 @@ pub enum Request {
     Discard { lease: Lease, positions: Vec<u32> },
     /// Answered by `Identity`.
     Identify,
-    /// The entry at this position was not listed. Answered, once its sample has arrived, by one `Entries` from
-    /// that position on with no gap; or by `Refused`; by `Waiting` meanwhile.
+    /// This position is not in the list yet. Answered by `Listed` once its sample has arrived, or by `Refused`; by
+    /// `Waiting` meanwhile.
     Await { lease: Lease, position: u32 },
     /// This has no bearing on the barrier or on the released slice.
     Validation(ValidationRequest),
-    /// Asks for the next `Entries` of the `Slice` that this connection has brought. If that is out of date, the
-    /// worker hangs up.
-    NextPage,
     /// Said to a worker that has restarted, unasked and before any other request. Not answered.
     Holding(Holding),
 }
@@ -93,10 +91,9 @@ pub struct LocalRank {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     Waiting(Progress),
-    /// Followed by the first `Entries`, unless it is empty. `NextPage` brings more, in training order, up to `count`.
+    /// Its list lacks the samples that have yet to arrive, since a key comes only with its bytes.
     Slice(SliceHeader),
-    /// An entry is absent while its sample has yet to arrive, since a key comes only with its bytes.
-    Entries(Vec<Option<Entry>>),
+    Listed,
     Located(Entry),
     Refused(Refusal),
     /// `job` is absent until the worker has heard from a master.

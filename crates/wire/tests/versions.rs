@@ -134,7 +134,7 @@ fn another_version_is_recognised_whatever_follows_it() {
     check(ToRelay::hello_worker(JobId([1; 16]), "w0".into(), None), version::NODES);
     check(ToRelay::hello_sender(JobId([1; 16]), Incarnation(7)), version::NODES);
     check(Request::Identify, version::TRAINERS);
-    check(Response::Entries(Vec::new()), version::TRAINERS);
+    check(Response::Listed, version::TRAINERS);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! What a worker is given when it starts.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
+use reshuffle_list::List;
 use reshuffle_node::{Identity, Memory};
 use reshuffle_plan::DiskLimit;
 use reshuffle_wire::{
@@ -34,7 +35,11 @@ pub struct TrainerFiles {
     pub lease: PathBuf,
     pub write_lease: WriteLease,
     pub has_had_a_slice: HasHadASlice,
+    pub new_list: NewList,
 }
+
+/// [`List::shared`], unless the trainers are simulated.
+pub type NewList = fn(usize) -> io::Result<List>;
 
 /// Whether a process lives that was handed a slice as this rank, even a paused one. It may err either way.
 pub type HasHadASlice = Arc<dyn Fn(LocalRank) -> bool + Send + Sync>;

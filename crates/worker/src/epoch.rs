@@ -59,6 +59,8 @@ pub struct EpochState {
     /// Of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
     validation: Vec<ValidationPart>,
+    /// The slice that the cache was last turned towards, in training order.
+    pub coming_samples: Option<Arc<[SampleId]>>,
 }
 
 enum Phase {
@@ -121,6 +123,7 @@ impl EpochState {
             outgoing: (0, 0),
             exchange: None,
             validation: Vec::new(),
+            coming_samples: None,
         }
     }
 
@@ -412,6 +415,7 @@ impl EpochState {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
                 released,
+                coming: None,
                 share: Err(line),
                 newcomers: Vec::new(),
                 exchange: None,
@@ -434,6 +438,7 @@ impl EpochState {
         let least_size =
             |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
+        self.coming_samples = plan.coming;
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);

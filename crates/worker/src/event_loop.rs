@@ -29,7 +29,7 @@ use super::{
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, ExchangePlan, Split, Task, Watchdog},
+    tasks::{DiskPool, Done, ExchangePlan, Task, Watchdog},
     trainers::{TrainerSessions, ValidationSessions},
 };
 
@@ -250,15 +250,6 @@ impl Worker {
                 }
             }
             Ok(Request::Holding(holding)) => self.trainers.note_holding(holding),
-            Ok(Request::NextPage) => {
-                let is_sent = self.storage.cache().is_some_and(|cache| {
-                    self.trainers.send_next_page(link, cache, out)
-                        || self.validation.send_next_page(link, cache, out)
-                });
-                if !is_sent {
-                    self.hang_up_on_trainer(link, out);
-                }
-            }
             Ok(Request::Validation(request)) => self.validation.take(now, link, request),
             Ok(request) => self.trainers.take(now, link, request, state, out),
             Err(error) => {
@@ -293,11 +284,11 @@ impl Worker {
             }
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
-            Done::List(Split::Training, listed) => {
-                self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
-            }
-            Done::List(Split::Validation, listed) => {
-                self.validation.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            Done::List(listed) => {
+                let mut listings = self.trainers.listings().chain(self.validation.listings());
+                if let Some(listing) = listings.find(|listing| listing.has_begun(&listed)) {
+                    listing.finish_read(now, listed, self.storage.cache_mut().expect(BEGUN));
+                }
             }
             Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => self.record.finish(now, outcome),
@@ -381,7 +372,7 @@ impl Worker {
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
-        self.validation.serve(now, state, cache, pool, out);
+        due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {

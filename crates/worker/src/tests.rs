@@ -102,7 +102,8 @@ impl Stage {
                 data,
                 lease,
                 write_lease: Arc::new(|_| true),
-                has_had_a_slice: Arc::new(|_| false),
+                new_list: reshuffle_list::List::private,
+has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,
         };

@@ -104,6 +104,7 @@ pub fn run(args: Args) -> Result<()> {
         trainer_files: TrainerFiles {
             data: data_file,
             lease: lease_file,
+            new_list: reshuffle_list::List::shared,
             write_lease: Arc::new(write_lease),
             has_had_a_slice: Arc::new(move |rank| reshuffle_client::is_marked(&socket, rank)),
         },

@@ -24,6 +24,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 
+use reshuffle_list::List;
 use reshuffle_node::Time;
 use reshuffle_wire::{
     control::{BallotNumber, FromMaster, LaunchId, Order, Release, Term},
@@ -124,6 +125,11 @@ impl Judge {
 
     pub fn takes_a_turn(&mut self, host: Host, now: Time) {
         self.ballots.entry(host).and_modify(|watch| watch.takes_a_turn(now, &self.records));
+    }
+
+    /// The worker's next answer to a trainer comes with this list.
+    pub fn attached(&mut self, worker: usize, list: Arc<List>) {
+        self.workers[worker].attached(list);
     }
 
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {

@@ -15,7 +15,6 @@ pub struct ValidationWatch {
     /// The membership that a request means if it names none.
     current: Option<Membership>,
     /// What is still to be listed on each connection.
-    listing: BTreeMap<End, Vec<SampleId>>,
     arrived: BTreeSet<SampleId>,
     /// The fetch that each sample was last asked for in, until that is answered.
     fetching: BTreeMap<SampleId, (End, u64)>,
@@ -83,6 +82,7 @@ impl ValidationWatch {
         from: End,
         request: &ValidationRequest,
         response: &Response,
+        listed: impl Fn(usize) -> Option<Entry>,
         disk: &DiskWatch,
         slices: &Slices,
     ) -> Verdict {
@@ -106,15 +106,9 @@ impl ValidationWatch {
             (Response::Slice(header), Some((members, part)), None)
                 if header.members == *members && header.count as usize == part.len() =>
             {
-                self.listing.insert(from, part.clone());
-                Ok(())
-            }
-            (Response::Entries(page), ..)
-                if self.listing.get(&from).is_some_and(|it| it.len() >= page.len()) =>
-            {
-                let mut listed = self.listing.entry(from).or_default().drain(..page.len()).zip(page);
-                listed
-                    .try_for_each(|(it, entry)| check(it, entry.as_ref(), disk.was_damaged_at_the_start(it)))
+                part.iter().enumerate().try_for_each(|(position, &sample)| {
+                    check(sample, listed(position).as_ref(), disk.was_damaged_at_the_start(sample))
+                })
             }
             (Response::Located(entry), Some((_, part)), Some(position)) => {
                 check(part[position as usize], Some(entry), false)

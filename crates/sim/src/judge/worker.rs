@@ -1,6 +1,6 @@
 //! What a worker may tell its master and its trainers, given what they have told it and what its disk holds.
 
-use std::{
+use std::{sync::Arc, 
     collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_list::List;
 use reshuffle_node::{HEARTBEAT, Time};
 use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
 use reshuffle_wire::{
@@ -29,7 +30,7 @@ use reshuffle_wire::{
 use super::{
     Verdict, course::CourseWatch, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch,
 };
-use crate::{
+use crate::{lists::entry_in, 
     clients::Folder,
     launcher::Wish,
     network::{End, Host},
@@ -106,7 +107,9 @@ struct Knowledge {
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
-    requests: BTreeMap<End, (Request, usize)>,
+    requests: BTreeMap<End, Request>,
+    /// The list that goes with the next answer.
+    attached: Option<Arc<List>>,
 }
 
 impl WorkerWatch {
@@ -401,7 +404,7 @@ impl WorkerWatch {
             return self.heard_holding(holding, slices);
         }
         let for_training =
-            self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
+            self.process.requests.iter().filter(|(_, it)| !matches!(it, Request::Validation(_)));
         let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
         if let (Request::Epoch { rank, early_start, .. }, None) = (&request, later.next()) {
             self.process.early_ranks.extend(early_start.map(|_| rank.index));
@@ -421,7 +424,7 @@ impl WorkerWatch {
             known.reading_ranks.remove(&rank.index);
         }
         known.follow_the_ranks(self.setup.ranks);
-        known.requests.insert(at, (request, 0));
+        known.requests.insert(at, request);
         Ok(())
     }
 
@@ -462,8 +465,14 @@ impl WorkerWatch {
         Ok(())
     }
 
+    pub fn attached(&mut self, list: Arc<List>) {
+        self.process.attached = Some(list);
+    }
+
     pub fn answered(&mut self, from: End, response: &Response, slices: &mut Slices) -> Verdict {
-        let (request, listed) = self.process.requests.get(&from).cloned().ok_or("an answer to no request")?;
+        let list = self.process.attached.take();
+        let listed = |position| list.as_ref().and_then(|list| entry_in(list, position));
+        let request = self.process.requests.get(&from).cloned().ok_or("an answer to no request")?;
         match (response, lease_of(&request)) {
             (Response::Slice(header), _) if !header.is_validation() => {
                 let leased = self.leases.get(&header.lease).cloned();
@@ -482,7 +491,7 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
             }
-            (Response::Entries(_) | Response::Located(_), Some(lease)) => {
+            (Response::Listed | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
                 self.serves(|it| Some(it) == leased.as_ref(), slices)?;
             }
@@ -494,17 +503,18 @@ impl WorkerWatch {
         let (known, name) = (&self.process, &self.name);
         match (response, &request) {
             (_, Request::Validation(request)) => {
-                self.process.validation.answered(from, request, response, &self.disk, slices)?
+                self.process.validation.answered(from, request, response, listed, &self.disk, slices)?
             }
             (Response::Waiting(_), _) => {}
-            (Response::Slice(header), _) => self.check_header(header, &request, slices)?,
-            (Response::Entries(page), Request::Await { position, .. }) => {
-                ensure!(!page.is_empty() && !page.contains(&None), "{name} answered {request:?} with a gap");
-                self.check_entries(*position as usize, page, &request, slices)?;
+            (Response::Slice(header), _) => {
+                self.check_header(header, &request, slices)?;
+                self.check_entries(0, &Vec::from_iter((0..header.count as usize).map(listed)), &request, slices)?;
             }
-            (Response::Entries(entries), _) => {
-                self.check_entries(listed, entries, &request, slices)?;
-                self.process.requests.insert(from, (request, listed + entries.len()));
+            (Response::Listed, Request::Await { position, .. }) => {
+                let from_there = (*position as usize..known.served.1.len()).map(listed);
+                let entries = Vec::from_iter(from_there.take_while(Option::is_some));
+                ensure!(!entries.is_empty(), "{name} answered {request:?} with a gap");
+                self.check_entries(*position as usize, &entries, &request, slices)?;
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;

@@ -12,7 +12,7 @@ use crate::{
     holdings::{Held, Round},
     index_file::Reader,
     read_back::DeviceReader,
-    record::{IndexRecord, Name},
+    record::{Description, IndexRecord},
     space::{Extents, total_len},
 };
 
@@ -103,26 +103,32 @@ impl CheckTask {
     }
 }
 
-/// Reads the keys and hashes of samples from their records.
-#[derive(Debug)]
-pub struct ListTask {
+/// Reads what trainers need to know of samples from their records.
+#[derive(Debug, Default)]
+pub struct DescribeTask {
     pub(crate) copies: Vec<Held>,
 }
 
 #[derive(Debug)]
-pub struct Listed {
-    pub(crate) copies: Vec<(Held, Finding<Name>)>,
+pub struct Described {
+    pub(crate) copies: Vec<(Held, Finding<()>)>,
 }
 
-impl ListTask {
-    pub fn run(mut self, disk: &dyn Disk) -> Listed {
-        self.copies.sort_unstable_by_key(|held| held.slot);
-        let mut index = Reader::new(disk);
-        let name = |held: Held| {
-            let name =
-                index.record_of(&held).map(|record| record.map(|it| Name { key: it.key, hash: it.hash }));
-            (held, name)
-        };
-        Listed { copies: self.copies.into_iter().map(name).collect() }
+impl DescribeTask {
+    /// The descriptions are in the order in which the samples were added. One is absent if its record was not read.
+    pub fn run(self, disk: &dyn Disk) -> (Described, Vec<Option<Description>>) {
+        let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot.start).zip(0_u32..));
+        by_slot.sort_unstable();
+        let mut copies = Vec::from_iter(self.copies.into_iter().map(|held| (held, Ok(None))));
+        let (mut index, mut descriptions) = (Reader::new(disk), vec![None; copies.len()]);
+        for (_, number) in by_slot {
+            let (held, finding) = &mut copies[number as usize];
+            let describe = |IndexRecord { key, hash, extents, original_size, .. }| {
+                let original_size = original_size.get(&key, total_len(&extents), held.verified_in.is_some());
+                descriptions[number as usize] = Some(Description { key, hash, extents, original_size });
+            };
+            *finding = index.record_of(held).map(|record| record.map(describe));
+        }
+        (Described { copies }, descriptions)
     }
 }

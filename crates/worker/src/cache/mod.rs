@@ -34,7 +34,7 @@ use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
     Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
-use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
+use reshuffle_store::{Store, Verdict, tasks::Described};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
 use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
@@ -306,18 +306,22 @@ impl SampleCache {
         self.is_being_read = is_being_read;
     }
 
-    /// The names that were read. Drops the samples whose records have gone bad.
-    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Name)> {
-        let mut names = Vec::new();
-        for (sample, verdict) in self.contents.store.finish_list(listed) {
+    /// For each sample, whether the copy that was described is still held. Drops those whose records have gone bad.
+    pub fn finish_describing(&mut self, described: Described) -> Vec<bool> {
+        let verdicts = self.contents.store.finish_describing(described);
+        for &(sample, ref verdict) in &verdicts {
             match verdict {
-                Verdict::Intact(name) => names.extend(sample.sample().map(|sample| (sample, name))),
                 Verdict::Damaged => self.contents.lose_damaged(sample),
                 Verdict::Unreadable(_) => self.checks.check_urgently(sample),
-                Verdict::Outdated => {}
+                Verdict::Intact(()) | Verdict::Outdated => {}
             }
         }
-        names
+        verdicts.iter().map(|(_, verdict)| *verdict == Verdict::Intact(())).collect()
+    }
+
+    /// As [`Store::watch_departures`].
+    pub fn watch_departures(&mut self) -> Receiver<RecordId> {
+        self.contents.store.watch_departures()
     }
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.

@@ -8,10 +8,11 @@
 //! | serve another worker | up to [`MOST_SERVES`] |
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
-//! | list | 1 for the slice, and 1 for the validation part |
+//! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
 //! | sync; plan; save the record; write the lease | 1 of each |
 
 mod decode;
+mod list;
 mod plan;
 mod serve;
 mod task;
@@ -19,10 +20,11 @@ mod watchdog;
 
 pub use self::{
     decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    list::{ListCause, ListTask, Listed},
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },
     serve::{ServeTask, Served},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, Priority, Split, Task},
+    task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, MOST_SWEEP_READS, Priority, Task},
     watchdog::Watchdog,
 };

@@ -30,6 +30,8 @@ pub struct Planner {
     scheme: Option<(Membership, Box<dyn Scheme>)>,
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
     rest: Option<(Portion, Membership, SlicePlan)>,
+    /// Likewise, of the last goal.
+    coming: Option<(Portion, Membership, SlicePlan)>,
 }
 
 pub struct PlanTask {
@@ -50,6 +52,8 @@ pub struct PlanOutcome {
 pub struct EpochPlan {
     /// This worker's slice of the release. Absent if it has none.
     pub released: Option<SlicePlan>,
+    /// Its slice of the goal, in training order, so that it can be listed before its release.
+    pub coming: Option<Arc<[SampleId]>>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     /// The samples of the coming slice that are not in the released one. If it is the released one, all of
@@ -126,6 +130,7 @@ impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
         let released = self.released.take().or_else(|| self.released_slice());
         let mut share = self.share();
+        let coming = share.is_ok().then(|| self.coming_slice()).flatten();
         let mut ours = released.as_ref().map(|released| released.samples.to_vec()).unwrap_or_default();
         let newcomers = if self.target.is_filling {
             ours
@@ -134,7 +139,7 @@ impl PlanTask {
             share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
         };
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
-        let plan = EpochPlan { released, share, newcomers, exchange, validation: self.validation() };
+        let plan = EpochPlan { released, coming, share, newcomers, exchange, validation: self.validation() };
         PlanOutcome { planner: self.planner, plan }
     }
 
@@ -188,15 +193,32 @@ impl PlanTask {
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {
-        let release @ Release { epoch, members, .. } = self.target.readable.as_ref()?;
+        let release = self.target.readable.clone()?;
+        self.slice_of(&release.portion(), &release.members)
+    }
+
+    fn coming_slice(&mut self) -> Option<Arc<[SampleId]>> {
+        let (portion, _) = self.target.goal.clone().filter(|_| !self.target.is_filling)?;
+        let members = self.target.members.clone();
+        let slice = self.slice_of(&portion, &members)?;
+        let (.., slice) = self.planner.coming.insert((portion, members, slice));
+        Some(slice.samples.clone())
+    }
+
+    fn slice_of(&mut self, portion: &Portion, members: &Membership) -> Option<SlicePlan> {
+        if let Some((of, among, slice)) = &self.planner.coming
+            && (of, among) == (portion, members)
+        {
+            return Some(slice.clone());
+        }
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
-        if self.spec.grid.is_some() && release.checkpoint.is_none() {
-            return Some(SlicePlan::of_readers(&self.spec, &release.portion(), members, worker));
+        if self.spec.grid.is_some() && portion.checkpoint.is_none() {
+            return Some(SlicePlan::of_readers(&self.spec, portion, members, worker));
         }
-        self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
+        self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
             let scheme = self.planner.scheme_for(&self.spec, members);
-            let samples = reshuffle_plan::slice(scheme, &self.spec, members, *epoch, worker).into();
+            let samples = reshuffle_plan::slice(scheme, &self.spec, members, portion.epoch, worker).into();
             Some(SlicePlan { samples, rest: None, steps: None })
         })
     }

@@ -6,7 +6,7 @@ use reshuffle_plan::JobId;
 use reshuffle_store::{
     Disk, Header, OpenError, ReadErrors, Store,
     tasks::{
-        CheckTask, Checked, GrowTask, Grown, ListTask, Listed, ShrinkTask, Shrunk, SyncTask, Synced,
+        CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced,
         WriteTask, Written,
     },
 };
@@ -14,6 +14,7 @@ use reshuffle_wire::local::Lease;
 
 use super::{
     decode::{DecodeTask, Decoded},
+    list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask},
     serve::{ServeTask, Served},
 };
@@ -21,6 +22,7 @@ use crate::config::WriteLease;
 
 /// See [`DiskPool::width`].
 pub const MOST_WIDTH: usize = 8;
+pub const MOST_SWEEP_READS: usize = 4;
 pub const MOST_SERVES: usize = 4;
 
 /// Runs tasks without blocking the caller, in any order, and has the worker polled when one ends.
@@ -44,7 +46,7 @@ pub enum Task {
     Grow(GrowTask),
     Shrink(ShrinkTask),
     Check(Priority, CheckTask),
-    List(Split, ListTask),
+    List(ListTask),
     Serve(ServeTask),
     SaveRecord(Header),
     WriteLease(WriteLease, Lease),
@@ -55,7 +57,7 @@ pub enum Done {
     Open(Box<Result<Store, OpenError>>),
     Plan(Box<PlanOutcome>),
     Cache(CacheDone),
-    List(Split, Listed),
+    List(Listed),
     Serve(Served),
     SaveRecord(io::Result<()>),
     /// Absent if the file is as it was.
@@ -81,15 +83,8 @@ pub enum Priority {
     },
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Split {
-    #[default]
-    Training,
-    Validation,
-}
-
 impl Task {
-    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 8;
+    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 6;
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
@@ -104,7 +99,7 @@ impl Task {
             Self::Grow(task) => Done::Cache(CacheDone::Grow(task.run(disk))),
             Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
             Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
-            Self::List(split, task) => Done::List(split, task.run(disk)),
+            Self::List(task) => Done::List(task.run(disk)),
             Self::Serve(task) => Done::Serve(task.run(disk)),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
             Self::WriteLease(write, lease) => Done::WriteLease(write(lease).then_some(lease)),

@@ -1,6 +1,9 @@
 //! What each kind of request for the training slice is answered with, and when it is refused.
 
-use reshuffle_node::LinkId;
+use std::sync::Arc;
+
+use reshuffle_list::List;
+use reshuffle_node::{Action, LinkId, Outbox};
 use reshuffle_wire::{
     control::Release,
     local::{Lease, Refusal, Request, Response, SliceHeader},
@@ -9,10 +12,26 @@ use reshuffle_wire::{
 use super::{
     TrainerSessions, Waiter,
     barrier::Ask,
-    lookup::{Completeness, Lookup},
-    pages::Answer,
+    lookup::{Lookup, LookupPhase},
 };
 use crate::{cache::SampleCache, epoch::EpochState};
+
+/// A response, and the list that goes with it.
+pub struct Answer {
+    pub response: Response,
+    pub list: Option<Arc<List>>,
+}
+
+impl Answer {
+    pub fn refusal(refusal: Refusal) -> Self {
+        Self { response: Response::Refused(refusal), list: None }
+    }
+
+    pub fn send(self, link: LinkId, out: &mut Outbox) {
+        out.actions.extend(self.list.map(|list| Action::Attach { link, list }));
+        out.send(link, &self.response);
+    }
+}
 
 impl TrainerSessions {
     /// Absent if the waiter has to wait on.
@@ -23,7 +42,7 @@ impl TrainerSessions {
         state: &EpochState,
         cache: &mut SampleCache,
     ) -> Option<Answer> {
-        let refuse = |refusal| Some(Answer::Message(Response::Refused(refusal)));
+        let refuse = |refusal| Some(Answer::refusal(refusal));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
             Request::Epoch { .. } if state.awaits_save => return None,
@@ -56,13 +75,14 @@ impl TrainerSessions {
             Request::Discard { .. }
             | Request::Holding(_)
             | Request::Identify
-            | Request::Validation(_)
-            | Request::NextPage => {
+            | Request::Validation(_) => {
                 unreachable!("no such request waits here")
             }
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
-        let mut lookup = Lookup { slice, listing: &mut self.listing, discards: &mut self.discards, cache };
+        let listing = self.listings.released()?;
+        let list = Some(listing.list()?.clone());
+        let mut lookup = Lookup { slice, listing, discards: &mut self.discards, cache };
         let is_fit = match waiter.request {
             Request::Locate { position, .. } | Request::Await { position, .. }
                 if position as usize >= slice.len() =>
@@ -71,23 +91,26 @@ impl TrainerSessions {
             }
             Request::Locate { position, .. } => {
                 let entry = lookup.one_sample(position as usize, &mut waiter.phase)?;
-                return Some(Answer::Message(Response::Located(entry)));
+                return Some(Answer { response: Response::Located(entry), list });
             }
             Request::Await { position, .. } => {
-                let page = lookup.page_from(position as usize, &mut waiter.phase)?;
-                return Some(Answer::Message(Response::Entries(page)));
+                let is_listed = lookup.is_listed(position as usize, &mut waiter.phase);
+                return is_listed.then_some(Answer { response: Response::Listed, list });
             }
-            Request::Reopen { .. } | Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => {
-                true
+            Request::Reopen { .. } => true,
+            Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => true,
+            _ => {
+                if waiter.phase == LookupPhase::New && self.to_pin.is_empty() {
+                    self.to_pin = 0..slice.len();
+                }
+                lookup.whole_slice(&mut waiter.phase)
             }
-            Request::Reopen { .. } => lookup.whole_slice(Completeness::AllNames, &mut waiter.phase),
-            _ => lookup.whole_slice(Completeness::AllSamples, &mut self.whole_slice.phase),
         };
         if is_fit && let Request::Epoch { rank, .. } = waiter.request {
             self.barrier.holders.insert(rank.of);
             self.holdings.forget_those_ahead(state);
         }
-        is_fit.then(|| Answer::Slice(self.header(release, lease, slice.len(), state), slice.clone()))
+        is_fit.then(|| Answer { response: Response::Slice(self.header(release, lease, slice.len(), state)), list })
     }
 
     fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {

@@ -1,83 +1,265 @@
-//! The keys and hashes of the released slice. They are read from the index as trainers begin the epoch. Each of
-//! a machine's loader processes is then given the list from memory, also for samples that have been discarded since.
+//! Keeps the list of one slice, which trainers map, in step with the store.
+//!
+//! Tasks copy keys and hashes from the index. The loop only chooses the samples and sets the pointers, a bounded number
+//! in each turn. An entry outlasts its sample, so keys and sizes are known after a discard too.
 
-use reshuffle_plan::SampleId;
-use reshuffle_store::{Name, tasks::Listed};
+use std::{
+    hash::BuildHasher,
+    mem,
+    ops::Range,
+    sync::{Arc, mpsc::Receiver},
+    time::Duration,
+};
+
+use hashbrown::HashTable;
+use reshuffle_list::List;
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::{RecordId, SampleId};
 use reshuffle_wire::local::Entry;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 
 use crate::{
     cache::SampleCache,
-    tasks::{DiskPool, Split, Task},
+    config::NewList,
+    tasks::{DiskPool, ListCause, ListTask, Listed, MOST_SWEEP_READS, Task},
 };
 
-#[derive(Default)]
+/// Each takes a few lookups that miss the processor's cache, so these are some milliseconds.
+pub const POSITIONS_A_TURN: usize = 32_768;
+/// Most are of other slices, and cost one lookup.
+const DEPARTURES_A_TURN: usize = 131_072;
+/// Trainers read in order, so these are listed together with one that is asked for.
+const POSITIONS_AHEAD: usize = 4096;
+/// A sample that moves or is fetched anew takes a new record. So that a list stays bounded, only as many do as it has
+/// positions, or this many. Trainers then ask the worker where such a sample is.
+const LEAST_SPARE_RECORDS: usize = 65_536;
+const TRY_AGAIN_AFTER: Duration = ms(1000);
+
 pub struct Listing {
-    split: Split,
-    names: FxHashMap<SampleId, Name>,
-    requested: Option<Scope>,
-    is_reading: bool,
+    /// In training order.
+    samples: Arc<[SampleId]>,
+    new_list: NewList,
+    /// Absent until it has been made.
+    list: Option<Arc<List>>,
+    states: Vec<EntryState>,
+    is_being_read: Vec<bool>,
+    /// The positions that are at least [`EntryState::Current`], by their samples.
+    current: HashTable<u32>,
+    /// What the store removes or moves.
+    departures: Receiver<RecordId>,
+    has_departures_left: bool,
+    spare_records: usize,
+    /// What is left of a pass over all positions.
+    sweep: Range<usize>,
+    is_sweep_due: bool,
+    sweep_reads: usize,
+    /// The positions that trainers wait for.
+    requested: Vec<usize>,
+    is_reading_requested: bool,
+    /// What went wrong with the list's memory, and when to try again.
+    failure: Option<(String, Time)>,
 }
 
-/// Which names to read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Scope {
-    Missing,
-    /// This also finds any record that has gone bad since it was read.
-    All,
+pub enum EntryState {
+    Absent,
+    /// It has the key, hash and size, but the sample has left the place that it gives.
+    Named,
+    /// It gives the place of the copy that is held, which is not durable yet, or is in doubt.
+    Current,
+    Readable,
 }
 
 impl Listing {
-    pub fn of_validation() -> Self {
-        Self { split: Split::Validation, ..Self::default() }
+    /// Lists nothing until it is told to.
+    pub fn new(samples: Arc<[SampleId]>, new_list: NewList, cache: &mut SampleCache) -> Self {
+        let len = samples.len();
+        Self {
+            samples,
+            new_list,
+            list: None,
+            states: vec![EntryState::Absent; len],
+            is_being_read: vec![false; len],
+            current: HashTable::with_capacity(len),
+            departures: cache.watch_departures(),
+            has_departures_left: false,
+            spare_records: len.max(LEAST_SPARE_RECORDS),
+            sweep: 0..0,
+            is_sweep_due: false,
+            sweep_reads: 0,
+            requested: Vec::new(),
+            is_reading_requested: false,
+            failure: None,
+        }
     }
 
-    pub fn clear(&mut self) {
-        self.names = FxHashMap::default();
+    /// Whether it lists these samples. If so it shares them from now on, which makes the next call quick.
+    pub fn adopt(&mut self, samples: &Arc<[SampleId]>) -> bool {
+        let are_the_same = Arc::ptr_eq(&self.samples, samples) || self.samples == *samples;
+        if are_the_same {
+            self.samples = samples.clone();
+        }
+        are_the_same
     }
 
-    pub fn has(&self, sample: SampleId) -> bool {
-        self.names.contains_key(&sample)
+    pub fn list(&self) -> Option<&Arc<List>> {
+        self.list.as_ref()
     }
 
-    /// Asks for a read, which [`Self::begin_read_if_due`] begins once any other has ended.
-    pub fn request(&mut self, scope: Scope) {
-        self.requested = self.requested.max(Some(scope));
+    /// By position.
+    pub fn states(&self) -> &[EntryState] {
+        &self.states
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.is_reading || self.requested.is_some()
+    /// Whether some entry may still be readable though its sample has left.
+    pub fn is_behind(&self) -> bool {
+        self.has_departures_left
     }
 
-    /// Leaves out the samples that are not on the disk.
-    pub fn begin_read_if_due(&mut self, slice: &[SampleId], cache: &SampleCache, pool: &mut dyn DiskPool) {
-        let Some(scope) = self.requested.take_if(|_| !self.is_reading) else { return };
-        let samples = slice.iter().copied().filter(|&sample| scope == Scope::All || !self.has(sample));
-        pool.submit(Task::List(self.split, cache.store().begin_list(samples)));
-        self.is_reading = true;
+    /// Whether an entry that is only [`EntryState::Named`] will stay so.
+    pub fn is_full(&self) -> bool {
+        self.spare_records == 0
     }
 
-    pub fn finish_read(&mut self, listed: Listed, cache: &mut SampleCache) {
-        self.is_reading = false;
-        self.names.extend(cache.finish_list(listed));
+    /// Has every sample listed that is on the disk.
+    pub fn sweep(&mut self) {
+        self.is_sweep_due = true;
     }
 
-    /// Absent if the name is unknown. It has no extents unless trainers may read the sample now.
-    pub fn entry(&self, sample: SampleId, cache: &SampleCache) -> Option<Entry> {
-        let Name { key, hash } = self.names.get(&sample)?.clone();
-        Some(Entry {
-            key,
-            hash,
-            extents: cache.store().extents_of(sample).filter(|_| is_servable(sample, cache)),
-        })
+    /// Has this sample listed ahead of any sweep, and those that follow it.
+    pub fn request(&mut self, position: usize) {
+        self.requested.push(position);
     }
 
-    /// The entry of a sample that may be read now, or that was discarded. A trainer keeps an entry for good, so
-    /// one without its place would send every read of it to the worker.
-    pub fn settled_entry(&self, sample: SampleId, cache: &SampleCache) -> Option<Entry> {
-        let is_discarded = !cache.plan().is_pinned(sample) && !cache.plan().is_on_its_way(sample);
-        self.entry(sample, cache).filter(|entry| entry.extents.is_some() || is_discarded)
+    pub fn problem(&self) -> Option<String> {
+        let (cause, _) = self.failure.as_ref()?;
+        Some(format!("cannot list its samples for trainers ({cause}); check its memory and its ulimits"))
     }
+
+    /// Absent if the position is not listed. It has no extents unless trainers may read the sample now.
+    pub fn entry(&self, position: usize, cache: &SampleCache) -> Option<Entry> {
+        let sample = self.samples[position];
+        let extents = cache.store().extents_of(sample).filter(|_| is_servable(sample, cache));
+        self.list()?.with_entry(position, |listed| Entry { key: listed.key.into(), hash: *listed.hash, extents })
+    }
+
+    /// Takes back the places of samples that have left them. Call it before trainers are answered.
+    pub fn follow_the_store(&mut self, now: Time, cache: &SampleCache) {
+        self.failure.take_if(|(_, try_again_at)| now >= *try_again_at);
+        if self.list.is_none() && self.failure.is_none() {
+            match (self.new_list)(self.samples.len()) {
+                Ok(list) => self.list = Some(Arc::new(list)),
+                Err(error) => self.failure = Some((error.to_string(), now + TRY_AGAIN_AFTER)),
+            }
+        }
+        let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
+        self.has_departures_left = departed.len() == DEPARTURES_A_TURN;
+        for sample in departed.into_iter().filter_map(RecordId::sample) {
+            let found = self.current.find_entry(hash_of(sample), |&it| self.samples[it as usize] == sample);
+            if let Ok((position, _)) = found.map(|entry| entry.remove()) {
+                self.set_state(position as usize, EntryState::Named);
+                self.is_sweep_due |= cache.store().is_written(sample);
+            }
+        }
+    }
+
+    /// Begins the reads that are due. Returns whether it has more to do at once.
+    pub fn begin_reads(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) -> bool {
+        let mut requested = mem::take(&mut self.requested);
+        if self.list.is_none() || self.failure.is_some() {
+            return false;
+        }
+        let mut has_news = self.has_departures_left;
+        if !self.is_reading_requested && !requested.is_empty() {
+            requested.sort_unstable();
+            requested.dedup();
+            let ends = requested.iter().copied().skip(1).chain([self.samples.len()]);
+            let ahead = requested.iter().zip(ends).flat_map(|(&first, end)| first..end.min(first + POSITIONS_AHEAD));
+            has_news |= self.update(ahead.take(POSITIONS_A_TURN), ListCause::Request, cache, pool);
+        }
+        if self.sweep.is_empty() && !cache.is_moving() && mem::take(&mut self.is_sweep_due) {
+            (self.sweep, has_news) = (0..self.samples.len(), true);
+        }
+        if !self.sweep.is_empty() && self.sweep_reads < MOST_SWEEP_READS.min(pool.width()) {
+            let readable = self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
+            let start = self.sweep.start + readable.count();
+            self.sweep.start = self.sweep.end.min(start + POSITIONS_A_TURN);
+            self.update(start..self.sweep.start, ListCause::Sweep, cache, pool);
+            has_news = true;
+        }
+        has_news
+    }
+
+    pub fn has_begun(&self, listed: &Listed) -> bool {
+        self.list() == Some(&listed.list)
+    }
+
+    pub fn finish_read(&mut self, now: Time, listed: Listed, cache: &mut SampleCache) {
+        match listed.cause {
+            ListCause::Sweep => self.sweep_reads -= 1,
+            ListCause::Request => self.is_reading_requested = false,
+        }
+        let are_still_held = cache.finish_describing(listed.records);
+        let entries = listed.entries.unwrap_or_else(|error| {
+            (self.failure, self.is_sweep_due) = (Some((error.to_string(), now + TRY_AGAIN_AFTER)), true);
+            self.is_being_read.fill(false);
+            Vec::new()
+        });
+        for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
+            let (at, sample) = (position as usize, self.samples[position as usize]);
+            self.is_being_read[at] = false;
+            let Some(pointer) = pointer.filter(|_| self.states[at] < EntryState::Current) else { continue };
+            listed.list.publish(at, pointer);
+            let mut state = EntryState::Named;
+            if is_still_held {
+                self.current.insert_unique(hash_of(sample), position, |&it| hash_of(self.samples[it as usize]));
+                state = if is_servable(sample, cache) { EntryState::Readable } else { EntryState::Current };
+            }
+            self.set_state(at, state);
+        }
+    }
+
+    /// Begins one read of the records that these positions lack. Returns whether any became readable without one.
+    fn update(
+        &mut self,
+        among: impl Iterator<Item = usize>,
+        cause: ListCause,
+        cache: &SampleCache,
+        pool: &mut dyn DiskPool,
+    ) -> bool {
+        let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
+        for at in among {
+            let (sample, state) = (self.samples[at], self.states[at]);
+            let needs_record = state == EntryState::Absent || (state == EntryState::Named && !self.is_full());
+            if needs_record && !self.is_being_read[at] && cache.store().describe_in(&mut records, sample) {
+                self.is_being_read[at] = true;
+                self.spare_records -= usize::from(state == EntryState::Named);
+                positions.push(at as u32);
+            } else if state == EntryState::Current && is_servable(sample, cache) {
+                self.set_state(at, EntryState::Readable);
+                has_news = true;
+            }
+        }
+        if let Some(list) = self.list.clone().filter(|_| !positions.is_empty()) {
+            match cause {
+                ListCause::Sweep => self.sweep_reads += 1,
+                ListCause::Request => self.is_reading_requested = true,
+            }
+            pool.submit(Task::List(ListTask { list, cause, positions, records }));
+        }
+        has_news
+    }
+
+    fn set_state(&mut self, position: usize, state: EntryState) {
+        self.states[position] = state;
+        if let Some(list) = &self.list {
+            list.set_readable(position, state == EntryState::Readable);
+        }
+    }
+}
+
+fn hash_of(sample: SampleId) -> u64 {
+    FxBuildHasher.hash_one(sample)
 }
 
 /// Whether the sample is durable, and nothing speaks against it. After a restart that holds before it has been

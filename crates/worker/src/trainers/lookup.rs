@@ -7,8 +7,7 @@ use reshuffle_wire::local::Entry;
 
 use super::{
     discards::Discards,
-    listing::{Listing, Scope, is_servable},
-    pages::{Sent, one_page},
+    listing::{EntryState, Listing, is_servable},
 };
 use crate::cache::SampleCache;
 
@@ -30,122 +29,69 @@ pub enum LookupPhase {
     New,
     /// For one sample: the copy that the trainer could not read is being hashed.
     Checking { was_held: bool },
-    /// The samples before this position have been seen on the disk.
-    Fetching(usize),
-    /// All have been, and those before this position are fit to be listed.
-    Finishing(usize),
-    /// The whole slice is fit to be listed.
-    Found,
-}
-
-/// The lookup of all that a slice holds, which for millions of samples takes seconds. All requests share it, and it
-/// outlasts them, so that a trainer that asks with a short timeout, again and again, finds it further each time.
-#[derive(Default)]
-pub struct SharedLookup {
-    pub phase: LookupPhase,
-    is_delivered: bool,
-}
-
-impl SharedLookup {
-    pub fn note(&mut self, sent: Sent) {
-        self.is_delivered |= sent == Sent::LastPage && self.phase == LookupPhase::Found;
-    }
-
-    /// All who were waiting have been answered. Once one has had it all, whoever asks next gets a new look.
-    pub fn end_turn(&mut self) {
-        if self.is_delivered {
-            *self = Self::default();
-        }
-    }
-}
-
-/// What a listing of the whole slice must contain. It never waits for a sample that was discarded, even if a
-/// restart has taken its key: a trainer that does read it will ask.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Completeness {
-    /// A trainer begins the epoch, so every sample must be there.
-    AllSamples,
-    /// A loader process joins it. It needs every key, and a key that we never listed comes only with its bytes.
-    AllNames,
+    /// For one sample: it has been sent for, if need be.
+    Fetching,
+    /// For the whole slice: the samples before this position have been seen to be readable.
+    ReadableBefore(usize),
 }
 
 impl Lookup<'_> {
-    /// Whether the slice is fit to be listed. If not, the trainer has to wait on.
-    pub fn whole_slice(&mut self, wanted: Completeness, phase: &mut LookupPhase) -> bool {
-        if *phase == LookupPhase::Found {
-            return true;
-        }
-        let slice = self.slice;
-        let needs_bytes = |this: &Self, position: usize| {
-            !this.discards.contains(position)
-                && (wanted == Completeness::AllSamples || !this.listing.has(slice[position]))
+    /// Whether the list has every sample as readable. If not, the trainer has to wait on. It never waits for a sample
+    /// that was discarded, even if a restart has taken its key: a trainer that does read it will ask.
+    pub fn whole_slice(&mut self, phase: &mut LookupPhase) -> bool {
+        let seen = if let LookupPhase::ReadableBefore(position) = *phase { position } else { 0 };
+        // A sample may have been lost since it was seen.
+        let Some(unfit) = (seen..self.slice.len()).chain(0..seen).find(|&it| !self.is_fit(it)) else {
+            return !self.listing.is_behind();
         };
         if *phase == LookupPhase::New {
-            for (position, &sample) in slice.iter().enumerate() {
-                if needs_bytes(self, position) {
-                    self.cache.pin(sample);
-                }
-            }
-            if wanted == Completeness::AllSamples {
-                self.listing.request(Scope::All);
-            }
-            *phase = LookupPhase::Fetching(0);
+            self.listing.sweep();
         }
-        if let LookupPhase::Fetching(position) = phase {
-            *position += (*position..slice.len())
-                .take_while(|&it| self.is_held(slice[it]) || !needs_bytes(self, it))
-                .count();
-            if let Some(&missing) = slice.get(*position) {
-                self.cache.pin(missing);
-                return false;
-            }
-            *phase = LookupPhase::Finishing(0);
-        }
-        let LookupPhase::Finishing(position) = phase else { unreachable!("only single samples are checked") };
-        let is_fit = |&it: &usize| {
-            !needs_bytes(self, it) || (self.listing.has(slice[it]) && is_servable(slice[it], self.cache))
-        };
-        *position += (*position..slice.len()).take_while(is_fit).count();
-        if *position == slice.len() && !self.cache.is_moving() && !self.listing.is_busy() {
-            // A sample may have been lost since it was counted.
-            *position = (0..slice.len()).take_while(is_fit).count();
-            if *position == slice.len() {
-                *phase = LookupPhase::Found;
-                return true;
-            }
-        }
-        if let Some(&unfit) = slice.get(*position) {
-            self.make_fit(unfit);
-        }
+        *phase = LookupPhase::ReadableBefore(unfit);
+        self.make_fit(unfit);
         false
     }
 
-    /// Whether some key cannot be known yet, since its sample has never been here.
-    pub fn lacks_names(&self) -> bool {
-        self.slice.iter().any(|&sample| !self.listing.has(sample) && !self.is_held(sample))
+    fn is_fit(&self, position: usize) -> bool {
+        self.is_readable(position) || self.discards.contains(position)
     }
 
-    /// The entry at this position, and those of the next that are ready. Absent if the trainer has to wait on.
-    pub fn page_from(&mut self, position: usize, phase: &mut LookupPhase) -> Option<Vec<Option<Entry>>> {
-        let (sample, rest) = (self.slice[position], self.slice[position..].iter());
-        let page =
-            one_page(rest.map_while(|&sample| self.listing.settled_entry(sample, self.cache)).map(Some));
-        if !page.is_empty() {
-            return Some(page);
+    /// If the list is full, that takes a `Locate`.
+    fn is_readable(&self, position: usize) -> bool {
+        match self.listing.states()[position] {
+            EntryState::Named => self.listing.is_full() && is_servable(self.slice[position], self.cache),
+            state => state == EntryState::Readable,
+        }
+    }
+
+    /// Whether some key cannot be known yet, since its sample has never been here. In a long slice this may show only
+    /// once those before it have been listed.
+    pub fn lacks_names(&self) -> bool {
+        let unlisted = self.slice.iter().zip(self.listing.states()).filter(|(_, it)| **it == EntryState::Absent);
+        unlisted.take(AHEAD_SAMPLES).any(|(&sample, _)| !self.is_held(sample))
+    }
+
+    /// Whether the position is in the list, and its sample readable unless it was discarded. If not, the trainer has to
+    /// wait on.
+    pub fn is_listed(&mut self, position: usize, phase: &mut LookupPhase) -> bool {
+        let (sample, plan) = (self.slice[position], self.cache.plan());
+        let is_discarded = !plan.is_pinned(sample) && !plan.is_on_its_way(sample);
+        if self.is_readable(position) || (is_discarded && self.listing.states()[position] != EntryState::Absent) {
+            return true;
         }
         if *phase == LookupPhase::New && !self.is_held(sample) && !self.cache.plan().is_on_its_way(sample) {
             if self.discards.contains(position) {
                 self.discards.read_again(position, self.slice, self.cache);
             }
             self.look_ahead(position, false);
-            *phase = LookupPhase::Fetching(position);
+            *phase = LookupPhase::Fetching;
         }
-        self.make_fit(sample);
-        None
+        self.make_fit(position);
+        false
     }
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.
-    /// Unlike a listing, it does not wait for a move: if the place is out of date, the trainer just asks again.
+    /// It does not wait for a move: if the place is out of date, the trainer just asks again.
     pub fn one_sample(&mut self, position: usize, phase: &mut LookupPhase) -> Option<Entry> {
         let sample = self.slice[position];
         if *phase == LookupPhase::New {
@@ -162,21 +108,22 @@ impl Lookup<'_> {
             if !self.is_held(sample) {
                 self.look_ahead(position, was_held);
             }
-            *phase = LookupPhase::Fetching(position);
+            *phase = LookupPhase::Fetching;
         }
-        self.make_fit(sample);
-        self.listing.entry(sample, self.cache).filter(|entry| entry.extents.is_some())
+        self.make_fit(position);
+        self.listing.entry(position, self.cache).filter(|entry| entry.extents.is_some())
     }
 
-    /// Sets going whatever the sample still lacks: its bytes, a sync, or its name.
-    fn make_fit(&mut self, sample: SampleId) {
+    /// Sets going whatever the sample still lacks: its bytes, a sync, or its entry.
+    fn make_fit(&mut self, position: usize) {
+        let sample = self.slice[position];
         self.cache.pin(sample);
         if self.cache.store().is_written(sample) {
             if !self.cache.store().is_durable(sample) {
                 self.cache.sync_soon();
             }
-            if !self.listing.has(sample) && !self.cache.is_in_doubt(sample) {
-                self.listing.request(Scope::Missing);
+            if !self.is_readable(position) && is_servable(sample, self.cache) {
+                self.listing.request(position);
             }
         }
     }

@@ -9,10 +9,10 @@
 //! | `discards` | which samples they have let go, and what to fetch if they come back to those |
 //! | `holdings` | what they say that they were handed before the worker restarted |
 //! | `lease` | the file that says whether the released slice may still be read |
-//! | `listing` | the keys and hashes of that slice |
+//! | `listing` | the list of a slice, which trainers map |
 //! | `lookup` | how to get its samples ready for a trainer |
-//! | `pages` | how much of a listing each trainer has been sent |
 //! | `read_wait` | how long they have waited for those |
+//! | `slice_listings` | which slices are listed, and when |
 //! | `validation` | the requests for the validation split, which touch none of the above |
 
 mod answers;
@@ -22,36 +22,32 @@ mod holdings;
 mod lease;
 mod listing;
 mod lookup;
-mod pages;
 mod read_wait;
+mod slice_listings;
 mod validation;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
-use reshuffle_store::tasks::Listed;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
     local::{self, Holding, Lease, NO_LEASE, Refusal, Request, Response},
 };
 
 use self::{
-    barrier::{Ask, Barrier},
+slice_listings::SliceListings,    barrier::{Ask, Barrier},
     discards::Discards,
     holdings::Holdings,
     lease::LeaseFile,
-    listing::{Listing, Scope},
-    lookup::{LookupPhase, SharedLookup},
-    pages::{Answer, Pages, Sent},
+    listing::{Listing, POSITIONS_A_TURN},
+    lookup::LookupPhase,
     read_wait::ReadWait,
 };
 pub use self::{discards::SavedDiscards, validation::ValidationSessions};
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
 const REASSURE_EVERY: Duration = ms(250);
-/// After going through so many, the loop attends to others before it answers the next loader.
-const ENTRIES_A_TURN: usize = 50_000;
 
 pub struct TrainerSessions {
     name: String,
@@ -62,9 +58,9 @@ pub struct TrainerSessions {
     /// A rank may still read an earlier slice than the last release's, and has yet to say.
     awaits_a_rank: bool,
     lease_file: LeaseFile,
-    listing: Listing,
-    whole_slice: SharedLookup,
-    pages: Pages,
+    listings: SliceListings,
+    /// The positions that have yet to be pinned since a trainer last asked for the whole slice.
+    to_pin: Range<usize>,
     pub discards: Discards,
     read_wait: ReadWait,
     waiters: BTreeMap<LinkId, Waiter>,
@@ -116,14 +112,13 @@ impl TrainerSessions {
         Self {
             name,
             lease_file: LeaseFile::new(files.write_lease.clone()),
+            listings: SliceListings::new(files.new_list),
             files,
             age_of,
             barrier: Barrier::default(),
             holdings: Holdings::default(),
             awaits_a_rank: false,
-            listing: Listing::default(),
-            whole_slice: SharedLookup::default(),
-            pages: Pages::default(),
+            to_pin: 0..0,
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             waiters: BTreeMap::new(),
@@ -180,22 +175,14 @@ impl TrainerSessions {
     pub fn hung_up(&mut self, link: LinkId) {
         self.waiters.remove(&link);
         self.barrier.hung_up(link);
-        self.pages.hung_up(link);
-    }
-
-    /// Returns whether a slice was being listed on the link.
-    pub fn send_next_page(&mut self, link: LinkId, cache: &SampleCache, out: &mut Outbox) -> bool {
-        let sent = self.pages.send_next(link, |sample| self.listing.settled_entry(sample, cache), out);
-        self.whole_slice.note(sent);
-        sent != Sent::Nothing
     }
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
     }
 
-    pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
-        self.listing.finish_read(listed, cache);
+    pub fn listings(&mut self) -> impl Iterator<Item = &mut Listing> {
+        self.listings.iter_mut()
     }
 
     pub fn finish_lease_write(&mut self, now: Time, written: Option<Lease>) {
@@ -203,7 +190,7 @@ impl TrainerSessions {
     }
 
     pub fn problem(&self) -> Option<String> {
-        self.lease_file.problem()
+        self.lease_file.problem().or_else(|| self.listings.problem())
     }
 
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
@@ -283,32 +270,24 @@ impl TrainerSessions {
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, cache);
         }
+        self.listings.follow(now, state, cache);
         if state.is_in_effect() {
             self.update_slice_use(state, cache);
         } else if self.slice_use == SliceUse::GivenUp {
             // Trainers may come back for it and leave again before the next plan, so it is given up anew then.
             self.slice_use = SliceUse::Reading;
         }
-        let (mut waiters, mut entries) = (mem::take(&mut self.waiters), 0);
-        waiters.retain(|&link, waiter| {
-            if entries >= ENTRIES_A_TURN {
-                return true;
-            }
-            let Some(answer) = self.answer(link, waiter, state, cache) else { return true };
-            entries += if let Answer::Slice(_, samples) = &answer { samples.len() } else { 0 };
-            let sent =
-                self.pages.answer(link, answer, |sample| self.listing.settled_entry(sample, cache), out);
-            self.whole_slice.note(sent);
-            false
-        });
+        let mut waiters = mem::take(&mut self.waiters);
+        waiters.retain(|&link, waiter| self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none());
         self.waiters = waiters;
-        if entries < ENTRIES_A_TURN {
-            self.whole_slice.end_turn();
-        }
-        if let Some(slice) = state.released_samples() {
-            self.listing.begin_read_if_due(slice, cache, pool);
-        }
-        entries >= ENTRIES_A_TURN
+        self.pin_some(state, cache);
+        self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty()
+    }
+
+    fn pin_some(&mut self, state: &EpochState, cache: &mut SampleCache) {
+        let slice = state.released_samples().map_or(&[][..], |slice| slice);
+        let kept = self.to_pin.by_ref().take(POSITIONS_A_TURN).filter(|&it| !self.discards.contains(it));
+        kept.filter_map(|position| slice.get(position)).for_each(|&sample| cache.pin(sample));
     }
 
     /// What only this worker knows to be in the way of its waiting trainers.
@@ -373,7 +352,7 @@ impl TrainerSessions {
         self.settle_asks(now, state);
         self.note_readers(now, state);
         if self.barrier.all_have_asked() {
-            self.whole_slice = SharedLookup::default();
+            self.to_pin = 0..0;
             state.let_go_of_the_slice();
             // What they have asked for may have been released already.
             self.settle_asks(now, state);
@@ -381,9 +360,9 @@ impl TrainerSessions {
         }
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
-            self.listing.clear();
+            self.listings.forget_released();
             self.barrier.holders.clear();
-            (self.whole_slice, self.pages) = Default::default();
+            self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {
                 waiter.phase = LookupPhase::New;
             }
@@ -437,7 +416,7 @@ impl TrainerSessions {
         let has_arrived = self.slice_use == SliceUse::Arriving && !state.is_filling();
         if self.slice_use == SliceUse::NotBegun || has_arrived {
             // Now, before a discard can take a sample's name with it.
-            self.listing.request(Scope::Missing);
+            self.listings.released().into_iter().for_each(Listing::sweep);
         }
         if let Some(slice) = state.released_samples().filter(|_| has_arrived) {
             self.discards.repeat(slice, cache);

@@ -6,19 +6,19 @@
 use std::{collections::BTreeMap, mem, path::PathBuf, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
-use reshuffle_plan::{Membership, SampleId};
-use reshuffle_store::tasks::Listed;
+use reshuffle_plan::Membership;
 use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
 
 use super::{
     REASSURE_EVERY,
+    answers::Answer,
     discards::{Discards, SavedDiscards},
     listing::Listing,
-    lookup::{Completeness, Lookup, LookupPhase, SharedLookup},
-    pages::{Answer, Pages, Sent},
+    lookup::{Lookup, LookupPhase},
 };
 use crate::{
     cache::SampleCache,
+    config::NewList,
     epoch::EpochState,
     tasks::{DiskPool, ValidationPart},
 };
@@ -30,16 +30,15 @@ pub struct ValidationSessions {
     name: String,
     data_file: PathBuf,
     lease_file: PathBuf,
-    listing: Listing,
-    /// For the part under each membership.
-    whole_parts: Vec<(Membership, SharedLookup)>,
-    pages: Pages,
+    new_list: NewList,
+    /// Of each part that has been asked for.
+    listings: Vec<(Membership, Listing)>,
     waiters: BTreeMap<LinkId, Waiter>,
 }
 
 struct Waiter {
     request: ValidationRequest,
-    /// How far the lookup of one sample has got, and in whose part.
+    /// How far the lookup has got, and in whose part.
     lookup: Option<(Membership, LookupPhase)>,
     /// Since when the request has named a membership that we do not know.
     mismatched_at: Option<Time>,
@@ -49,8 +48,8 @@ struct Waiter {
 impl ValidationSessions {
     pub fn new(name: String, files: &super::TrainerFiles) -> Self {
         let (data_file, lease_file) = (files.data.clone(), files.lease.clone());
-        let (whole_parts, pages, waiters) = Default::default();
-        Self { name, data_file, lease_file, listing: Listing::of_validation(), whole_parts, pages, waiters }
+        let (listings, waiters) = Default::default();
+        Self { name, data_file, lease_file, new_list: files.new_list, listings, waiters }
     }
 
     pub fn take(&mut self, now: Time, link: LinkId, request: ValidationRequest) {
@@ -60,31 +59,17 @@ impl ValidationSessions {
 
     pub fn hung_up(&mut self, link: LinkId) {
         self.waiters.remove(&link);
-        self.pages.hung_up(link);
-    }
-
-    /// Returns whether a part was being listed on the link.
-    pub fn send_next_page(&mut self, link: LinkId, cache: &SampleCache, out: &mut Outbox) -> bool {
-        let sent = self.pages.send_next(link, |sample| self.listing.entry(sample, cache), out);
-        self.note(sent);
-        sent != Sent::Nothing
-    }
-
-    fn note(&mut self, sent: Sent) {
-        for (_, lookup) in &mut self.whole_parts {
-            lookup.note(sent);
-        }
     }
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
     }
 
-    pub fn finish_list(&mut self, listed: Listed, cache: &mut SampleCache) {
-        self.listing.finish_read(listed, cache);
+    pub fn listings(&mut self) -> impl Iterator<Item = &mut Listing> {
+        self.listings.iter_mut().map(|(_, listing)| listing)
     }
 
-    /// Answers whoever can be answered.
+    /// Answers whoever can be answered. Returns whether it should be called again at once.
     pub fn serve(
         &mut self,
         now: Time,
@@ -92,25 +77,17 @@ impl ValidationSessions {
         cache: &mut SampleCache,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
-    ) {
-        let Some(parts) = state.validation() else { return };
+    ) -> bool {
+        let Some(parts) = state.validation() else { return false };
+        self.listings.retain_mut(|(members, listing)| {
+            parts.iter().any(|part| part.members == *members && listing.adopt(&part.samples))
+        });
+        self.listings().for_each(|listing| listing.follow_the_store(now, cache));
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| {
-            let Some(answer) = self.answer(now, waiter, parts, state, cache) else { return true };
-            let sent = self.pages.answer(link, answer, |sample| self.listing.entry(sample, cache), out);
-            self.note(sent);
-            false
-        });
+        waiters.retain(|&link, waiter| self.answer(now, waiter, parts, state, cache).map(|it| it.send(link, out)).is_none());
         self.waiters = waiters;
-        self.whole_parts.retain_mut(|(members, lookup)| {
-            lookup.end_turn();
-            parts.iter().any(|part| part.members == *members)
-        });
         self.make_room(state, cache);
-        if self.listing.is_busy() {
-            let samples: Vec<SampleId> = parts.iter().flat_map(|part| part.samples.iter().copied()).collect();
-            self.listing.begin_read_if_due(&samples, cache, pool);
-        }
+        self.listings().fold(false, |has_more, listing| listing.begin_reads(cache, pool) | has_more)
     }
 
     /// A launch on fewer machines makes the part larger, and its trainers may validate before they ask for an epoch.
@@ -128,9 +105,9 @@ impl ValidationSessions {
     pub fn reassure(&mut self, now: Time, waiting_for: impl Fn() -> String, out: &mut Outbox) {
         for (&link, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| now >= waiter.reassure_at) {
             waiter.reassure_at = now + REASSURE_EVERY;
-            out.send(
-                link,
-                &Response::Waiting(Progress { waiting_for: waiting_for(), ..Progress::default() }),
+            let problem = self.listings.iter().find_map(|(_, listing)| listing.problem());
+            let waiting_for = problem.map_or_else(&waiting_for, |it| format!("{}, which {it}", self.name));
+            out.send(link, &Response::Waiting(Progress { waiting_for, ..Progress::default() }),
             );
         }
     }
@@ -144,7 +121,7 @@ impl ValidationSessions {
         state: &EpochState,
         cache: &mut SampleCache,
     ) -> Option<Answer> {
-        let (job, refuse) = (&state.job, |refusal| Some(Answer::Message(Response::Refused(refusal))));
+        let (job, refuse) = (&state.job, |refusal| Some(Answer::refusal(refusal)));
         if state.spec.sizes.validation_ids().is_empty() {
             let line = "this job has no validation split; start it with --validation GLOB";
             return refuse(Refusal::Invalid(line.into()));
@@ -156,21 +133,24 @@ impl ValidationSessions {
             let has_waited = now >= *waiter.mismatched_at.get_or_insert(now) + MEMBERSHIP_MAY_LAG;
             return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
         };
+        if !self.listings.iter().any(|(of, _)| of == members) {
+            let mut listing = Listing::new(part.samples.clone(), self.new_list, cache);
+            listing.follow_the_store(now, cache);
+            self.listings.push((members.clone(), listing));
+        }
+        let (_, listing) = self.listings.iter_mut().find(|(of, _)| of == members)?;
+        let list = Some(listing.list()?.clone());
         let discards = &mut Discards::restored(SavedDiscards::default());
-        let mut lookup = Lookup { slice: &part.samples, listing: &mut self.listing, discards, cache };
+        let mut lookup = Lookup { slice: &part.samples, listing, discards, cache };
+        waiter.lookup.take_if(|(begun_in, _)| begun_in != members);
+        let (_, phase) = waiter.lookup.get_or_insert_with(|| (members.clone(), LookupPhase::New));
         if let Some(position) = waiter.request.position {
             if position as usize >= part.samples.len() {
                 return refuse(Refusal::Invalid(format!("the validation part has no position {position}")));
             }
-            waiter.lookup.take_if(|(begun_in, _)| begun_in != members);
-            let (_, phase) = waiter.lookup.get_or_insert_with(|| (members.clone(), LookupPhase::New));
-            return Some(Answer::Message(Response::Located(lookup.one_sample(position as usize, phase)?)));
+            return Some(Answer { response: Response::Located(lookup.one_sample(position as usize, phase)?), list });
         }
-        if !self.whole_parts.iter().any(|(of, _)| of == members) {
-            self.whole_parts.push((members.clone(), SharedLookup::default()));
-        }
-        let (_, whole) = self.whole_parts.iter_mut().find(|(of, _)| of == members)?;
-        if !lookup.whole_slice(Completeness::AllSamples, &mut whole.phase) {
+        if !lookup.whole_slice(phase) {
             return None;
         }
         let header = SliceHeader {
@@ -187,6 +167,6 @@ impl ValidationSessions {
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),
         };
-        Some(Answer::Slice(header, part.samples.clone()))
+        Some(Answer { response: Response::Slice(header), list })
     }
 }

@@ -1,0 +1,40 @@
+//! One sample's record: its hash, and then the other fields in postcard's encoding.
+
+use smallvec::SmallVec;
+
+/// (offset, length) in the data file. The sample is their concatenation.
+pub type Extents = SmallVec<[(u64, u64); 1]>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListEntry<'a> {
+    pub key: &'a [u8],
+    /// BLAKE3 of the sample as it is stored.
+    pub hash: &'a [u8; 32],
+    /// The length after decompression, if the worker knows it.
+    pub original_size: Option<u64>,
+    /// Where the sample lay when it was listed. They give its stored size even after it has left.
+    pub extents: Extents,
+    /// Whether a durable copy lies at `extents` now. The pointer holds this, so it can change.
+    pub is_readable: bool,
+}
+
+impl<'a> ListEntry<'a> {
+    pub(crate) fn encode(&self, mut out: Vec<u8>) -> Vec<u8> {
+        out.extend(self.hash);
+        postcard::to_extend(&(self.key, self.original_size, &self.extents[..]), out)
+            .expect("writing to a Vec cannot fail")
+    }
+
+    pub(crate) fn decode(record: &'a [u8], is_readable: bool) -> Option<Self> {
+        let (hash, fields) = record.split_first_chunk()?;
+        let ((key, original_size, count), mut rest): ((_, _, usize), _) =
+            postcard::take_from_bytes(fields).ok()?;
+        let mut extents = Extents::new();
+        for _ in 0..count {
+            let (extent, after) = postcard::take_from_bytes(rest).ok()?;
+            extents.push(extent);
+            rest = after;
+        }
+        Some(Self { key, hash, original_size, extents, is_readable })
+    }
+}

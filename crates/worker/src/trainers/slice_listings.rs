@@ -1,0 +1,62 @@
+//! The lists of the released slice and of the coming one. The second is filled as soon as its samples are on the disk,
+//! so that trainers need not wait for it after the release.
+
+use std::mem;
+
+use reshuffle_node::Time;
+
+use super::listing::Listing;
+use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::DiskPool};
+
+pub struct SliceListings {
+    new_list: NewList,
+    released: Option<Listing>,
+    coming: Option<Listing>,
+    /// Whether all of the coming slice was on the disk at the last look.
+    has_arrived: bool,
+}
+
+impl SliceListings {
+    pub fn new(new_list: NewList) -> Self {
+        Self { new_list, released: None, coming: None, has_arrived: false }
+    }
+
+    pub fn released(&mut self) -> Option<&mut Listing> {
+        self.released.as_mut()
+    }
+
+    pub fn forget_released(&mut self) {
+        self.released = None;
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Listing> {
+        self.released.iter_mut().chain(&mut self.coming)
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.released.as_ref()?.problem()
+    }
+
+    /// Turns to the slices that `state` has. Call it before trainers are answered.
+    pub fn follow(&mut self, now: Time, state: &EpochState, cache: &mut SampleCache) {
+        if let Some(samples) = state.released_samples()
+            && !self.released.as_mut().is_some_and(|listing| listing.adopt(samples))
+        {
+            let prepared = self.coming.take_if(|listing| listing.adopt(samples));
+            self.released = prepared.or_else(|| Some(Listing::new(samples.clone(), self.new_list, cache)));
+        }
+        let coming = state.coming_samples.as_ref();
+        self.coming.take_if(|listing| !coming.is_some_and(|samples| listing.adopt(samples)));
+        let has_arrived = state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
+        let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
+        if let Some(samples) = coming.filter(|_| has_arrived && is_news) {
+            self.coming.get_or_insert_with(|| Listing::new(samples.clone(), self.new_list, cache)).sweep();
+        }
+        self.iter_mut().for_each(|listing| listing.follow_the_store(now, cache));
+    }
+
+    /// As [`Listing::begin_reads`].
+    pub fn begin_reads(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) -> bool {
+        self.iter_mut().fold(false, |has_more, listing| listing.begin_reads(cache, pool) | has_more)
+    }
+}
