@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use reshuffle_plan::RecordLabel;
 
-use crate::{original_size::OriginalSize, space::Extents};
+use crate::{original_size::OriginalSize, part_hash::PartHash, space::Extents};
 
 #[derive(Debug)]
 pub(crate) struct Draft {
@@ -14,11 +14,14 @@ pub(crate) struct Draft {
     pub original_size: OriginalSize,
     /// The bytes that are still to come, in order.
     pub gaps: Vec<Range<u64>>,
+    /// Of an XOR, whose label has no hash yet.
+    pub hash: PartHash,
 }
 
 impl Draft {
     pub fn new(label: RecordLabel, extents: Extents) -> Self {
-        Self { gaps: std::iter::once(0..label.size).collect(), label, extents, original_size: OriginalSize::UNKNOWN }
+let (original_size, hash) = Default::default();
+Self { gaps: std::iter::once(0..label.size).collect(), label, extents, original_size, hash }
     }
 
     pub fn fill(&mut self, part: Range<u64>) {

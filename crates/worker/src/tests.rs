@@ -30,6 +30,7 @@ fn to_epoch_8() -> Option<Goal> {
         id: GoalId(1),
         epoch: 8,
         stream: Stream::Step,
+        leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
         early_start: None,
@@ -283,12 +284,10 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     stage.welcome();
     stage.release_epoch_7(to_epoch_8());
     stage.ask_for(7);
-    let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
-    let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
-    assert!(
-        entries.len() == SAMPLES as usize
-            && entries.iter().all(|entry| entry.as_ref().is_some_and(|it| it.extents.is_some()))
-    );
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if u64::from(it.count) == SAMPLES));
+    let attached = |action: &Action| if let Action::Attach { list, .. } = action { Some(list.clone()) } else { None };
+    let list = stage.out.actions.iter().find_map(attached).unwrap();
+    assert!((0..SAMPLES as usize).all(|position| list.with_entry(position, |it| it.is_readable) == Some(true)));
     assert_eq!(stage.last_report().progress.unwrap().ready, None);
 
     stage.is_stuck = |_| false;
@@ -518,7 +517,7 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
     stage.direct(None, release, None);
     assert_eq!(stage.last_report().asking, None);
     let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
-    assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));
+    assert!(matches!(last_answer(TRAINER), Some(Response::Slice(_))));
     assert_eq!(last_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
 }
 

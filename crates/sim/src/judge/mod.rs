@@ -22,7 +22,7 @@ mod votes;
 mod waits;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_list::List;
 use reshuffle_node::Time;

@@ -4,12 +4,14 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header},
     pool::Pool,
 };
 use smallvec::SmallVec;
+
+use super::braid::BraidToDecode;
 
 /// Decodes a batch of blocks.
 pub struct DecodeTask {
@@ -33,6 +35,12 @@ pub enum BlockBytes {
 }
 
 impl BlockBytes {
+    pub(super) fn give_back(self, buffers: &Pool) {
+        if let Self::Own(bytes) = self {
+            drop(buffers.share(bytes));
+        }
+    }
+
     pub fn as_slice(&self) -> &[u8] {
         match self {
             Self::Own(bytes) => bytes,
@@ -41,7 +49,13 @@ impl BlockBytes {
     }
 }
 
-pub struct BlockToDecode {
+pub enum BlockToDecode {
+    Group(GroupToDecode),
+    Braid(BraidToDecode),
+}
+
+/// A block that yields only samples, and needs only samples.
+pub struct GroupToDecode {
     pub block: ArrivedBlock,
     /// Which of the header's samples to decode.
     pub wants: Mask,
@@ -78,6 +92,8 @@ pub enum Piece {
         label: RecordLabel,
         offset: u64,
         bytes: Bytes,
+        /// Only an XOR's stripes are hashed as they come.
+        hash: PartHash,
     },
     /// The side information for it is not there.
     Undecodable(RecordLabel),
@@ -86,10 +102,15 @@ pub enum Piece {
 
 impl Piece {
     /// From what a block has yielded of one of its samples.
-    fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
+    pub(super) fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
         let label = header.labels[index].clone();
         if header.stripes() > 1 {
-            return Self::Stripe { label: label.into(), offset: header.span(index).start, bytes };
+            return Self::Stripe {
+                label: label.into(),
+                offset: header.span(index).start,
+                bytes,
+                hash: PartHash::default(),
+            };
         }
         Verified::check(label, bytes)
             .map_or_else(|| Self::WrongHash(header.labels[index].clone().into()), Self::Whole)
@@ -116,7 +137,7 @@ impl ArrivedBlock {
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        let longest = self.blocks.iter().map(|it| it.block.bytes.as_slice().len()).max().unwrap_or(0);
+        let longest = self.blocks.iter().map(|it| it.arrived().bytes.as_slice().len()).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest);
         let blocks =
             self.blocks.into_iter().map(|block| block.decode(disk, &mut scratch, &self.buffers)).collect();
@@ -126,6 +147,21 @@ impl DecodeTask {
 }
 
 impl BlockToDecode {
+    fn arrived(&self) -> &ArrivedBlock {
+        match self {
+            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => block,
+        }
+    }
+
+    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+        match self {
+            Self::Group(group) => group.decode(disk, scratch, buffers),
+            Self::Braid(braid) => braid.decode(disk, scratch, buffers),
+        }
+    }
+}
+
+impl GroupToDecode {
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
         let memory_bytes = self.block.memory_bytes();
         let Self { block: ArrivedBlock { header, bytes, payload_start }, wants, side_information } = self;

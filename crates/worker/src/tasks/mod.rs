@@ -11,6 +11,7 @@
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
 //! | sync; plan; save the record; write the lease | 1 of each |
 
+mod braid;
 mod decode;
 mod list;
 mod plan;
@@ -19,7 +20,10 @@ mod task;
 mod watchdog;
 
 pub use self::{
-    decode::{ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, Piece},
+    braid::BraidToDecode,
+    decode::{
+        ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
+    },
     list::{ListCause, ListTask, Listed},
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
