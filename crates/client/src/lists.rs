@@ -34,7 +34,10 @@ impl Lists {
             match (lists.first.get(position)?, &found) {
                 (Some(entry), None) => found = Some(entry),
                 (Some(entry), Some(known)) if (entry.key, entry.hash) == (known.key, known.hash) => {
-                    found = Some(ListEntry { original_size: known.original_size.or(entry.original_size), ..entry });
+                    found = Some(ListEntry {
+                        original_size: known.original_size.or(entry.original_size),
+                        ..entry
+                    });
                 }
                 _ => {}
             }

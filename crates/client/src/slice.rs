@@ -143,7 +143,8 @@ impl Slice {
         }
         let mut stored = vec![0; self.size(position, on_wait)?];
         self.read_into(position, &mut stored, on_wait)?;
-        let size = reshuffle_compression::original_size(key, &stored).map_err(|cause| self.unreadable(key, cause))?;
+        let size = reshuffle_compression::original_size(key, &stored)
+            .map_err(|cause| self.unreadable(key, cause))?;
         Ok(size.unwrap_or(stored.len()))
     }
 
@@ -165,7 +166,9 @@ impl Slice {
         let mut append = |data: &File, position| {
             let entry = self.listed(position).ok()?.filter(|entry| entry.is_readable)?;
             let (start, size) = (batch.len(), total_bytes(&entry.extents)?);
-            most_bytes.checked_sub(start)?.checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
+            most_bytes
+                .checked_sub(start)?
+                .checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
             batch.resize(start + size, 0);
             read_verified(data, &entry.extents, entry.hash, &mut batch[start..]).ok()?;
             if let Some(original) = reshuffle_compression::decompress(entry.key, &batch[start..]).ok()? {
@@ -174,7 +177,8 @@ impl Slice {
             }
             Some(batch.len())
         };
-        self.with_leased_data(|data| positions.iter().map_while(|&it| append(data, it)).collect()).unwrap_or_default()
+        self.with_leased_data(|data| positions.iter().map_while(|&it| append(data, it)).collect())
+            .unwrap_or_default()
     }
 
     /// Absent unless the lease file allows reading this slice.
@@ -238,12 +242,18 @@ impl Slice {
     }
 
     fn check(&self, position: usize) -> Result<(), ClientError> {
-        if position < self.len() { Ok(()) } else { Err(ClientError::OutOfRange { position, len: self.len() }) }
+        if position < self.len() {
+            Ok(())
+        } else {
+            Err(ClientError::OutOfRange { position, len: self.len() })
+        }
     }
 
     fn listed(&self, position: usize) -> Result<Option<ListEntry<'_>>, ClientError> {
         self.check(position)?;
-        self.lists.get(position).map_err(|cause| ClientError::Unmappable { socket: self.socket.clone(), cause })
+        self.lists
+            .get(position)
+            .map_err(|cause| ClientError::Unmappable { socket: self.socket.clone(), cause })
     }
 
     /// Waits for the sample if it is not in the list yet.

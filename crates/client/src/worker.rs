@@ -8,13 +8,7 @@ use std::{
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, ValidationRequest};
 
-use crate::{
-    error::ClientError,
-    exchange::Exchange,
-    holdings,
-    slice::Slice,
-    wait::OnWait,
-};
+use crate::{error::ClientError, exchange::Exchange, holdings, slice::Slice, wait::OnWait};
 
 #[derive(Clone, Debug)]
 pub struct Worker {

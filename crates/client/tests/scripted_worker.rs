@@ -3,11 +3,11 @@
 use std::{
     fs,
     io::{IoSlice, Read},
-mem::MaybeUninit,
+    mem::MaybeUninit,
     ops::ControlFlow,
     os::unix::net::{UnixListener, UnixStream},
-sync::Arc,
     path::PathBuf,
+    sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -47,7 +47,8 @@ impl Answer {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&descriptors));
-        sendmsg(stream, &[IoSlice::new(&message::encode(&self.0))], &mut control, SendFlags::empty()).unwrap();
+        sendmsg(stream, &[IoSlice::new(&message::encode(&self.0))], &mut control, SendFlags::empty())
+            .unwrap();
     }
 }
 
@@ -162,8 +163,7 @@ fn a_wrong_unreadable_or_absent_copy_is_located() {
 fn a_worker_that_vouches_for_wrong_bytes_is_not_believed() {
     let machine = Machine::new();
     let wrong = at(&[(0, 11)]);
-    let mut script =
-        vec![located(Entry { hash: blake3::hash(&DATA[..11]).into(), ..wrong.clone() }); 99];
+    let mut script = vec![located(Entry { hash: blake3::hash(&DATA[..11]).into(), ..wrong.clone() }); 99];
     script[0] = machine.listing(wrong);
     machine.serve(script);
     assert!(matches!(machine.slice().read(0), Err(ClientError::Unreadable { .. })));

@@ -91,7 +91,9 @@ impl MappedList {
         let mut bytes = self.first_map_bytes;
         for map in &self.maps {
             if end <= bytes {
-                return map.get_or_try_init(|| MmapOptions::new().len(bytes).map_raw_read_only(&self.file).map(Box::new));
+                return map.get_or_try_init(|| {
+                    MmapOptions::new().len(bytes).map_raw_read_only(&self.file).map(Box::new)
+                });
             }
             bytes *= GROWTH;
         }

@@ -42,7 +42,8 @@ enum Memory {
 impl List {
     /// A list of so many positions, with no records, that other processes can map.
     pub fn shared(len: usize) -> io::Result<Self> {
-        let file = File::from(fs::memfd_create("reshuffle-list", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+        let file =
+            File::from(fs::memfd_create("reshuffle-list", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
         let table_bytes = len.max(1) * POINTER_BYTES;
         // A page that is taken only when it is first touched would make a lack of memory a signal, not an error.
         rustix::io::retry_on_intr(|| fs::fallocate(&file, FallocateFlags::empty(), 0, table_bytes as u64))?;
@@ -82,7 +83,8 @@ impl List {
         match &self.memory {
             Memory::Shared { file, .. } => file.write_all_at(&bytes, start)?,
             Memory::Private { file, .. } => {
-                let (file, start) = (&mut *file.lock().unwrap_or_else(PoisonError::into_inner), start as usize);
+                let (file, start) =
+                    (&mut *file.lock().unwrap_or_else(PoisonError::into_inner), start as usize);
                 file.resize(file.len().max(start + bytes.len()), 0);
                 file[start..][..bytes.len()].copy_from_slice(&bytes);
             }

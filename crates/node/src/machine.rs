@@ -1,6 +1,6 @@
 //! What a node is to whatever runs it.
 
-use std::{sync::Arc, net::Ipv4Addr, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_list::List;

@@ -177,7 +177,11 @@ impl Slice {
         };
         match str::from_utf8(key) {
             Ok(key) => Ok(PyString::new(py, key)),
-            Err(_) => PyString::from_encoded_object(&PyBytes::new(py, key), Some(c"utf-8"), Some(c"surrogateescape")),
+            Err(_) => PyString::from_encoded_object(
+                &PyBytes::new(py, key),
+                Some(c"utf-8"),
+                Some(c"surrogateescape"),
+            ),
         }
     }
 
@@ -206,9 +210,9 @@ impl Slice {
     /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
     fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
         let size = match self.0.peek(position) {
- Some((_, size)) => size,
- None => blocking(py, None, |on_wait| self.0.size(position, on_wait))?,
-};
+            Some((_, size)) => size,
+            None => blocking(py, None, |on_wait| self.0.size(position, on_wait))?,
+        };
         let mut decompressed = None;
         let stored = PyBytes::new_with(py, size, |buffer| {
             decompressed = blocking(py, None, |on_wait| {

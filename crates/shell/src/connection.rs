@@ -67,14 +67,14 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use mio::net::UnixStream;
     use reshuffle_wire::message::LENGTH_BYTES;
 
     use super::*;
     use crate::incoming::Buffers;
+    use crate::unix_stream::UnixStream;
 
     fn pair() -> (Connection, Connection) {
-        let (left, right) = UnixStream::pair().unwrap();
+        let [left, right] = <[_; 2]>::from(mio::net::UnixStream::pair().unwrap()).map(UnixStream::new);
         (Connection::accepted(Arc::new(left)), Connection::accepted(Arc::new(right)))
     }
 

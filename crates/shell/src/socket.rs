@@ -9,10 +9,11 @@ use mio::{
 use reshuffle_folder::Folder;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::{unix_stream::UnixStream, 
+use crate::{
     resolver::{Dial, resolve},
     security::Security,
     stream::Stream,
+    unix_stream::UnixStream,
 };
 
 /// Long, since a thousand workers may find a new master at the same instant.
@@ -64,7 +65,7 @@ impl Listener {
     pub fn accept(&self, security: &Security) -> io::Result<Arc<dyn Stream>> {
         match self {
             Self::Tcp(listener) => security.accepted(with_options(listener.accept()?.0)?),
-Self::Unix(listener) => Ok(Arc::new(UnixStream::new(listener.accept()?.0))),
+            Self::Unix(listener) => Ok(Arc::new(UnixStream::new(listener.accept()?.0))),
         }
     }
 }

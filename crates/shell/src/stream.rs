@@ -1,8 +1,9 @@
 //! What the event loop needs from a socket, with or without TLS.
 
-use std::{sync::Arc,
+use std::{
     io::{self, IoSlice, Read, Write},
     os::fd::{AsFd, AsRawFd},
+    sync::Arc,
 };
 
 use mio::net::TcpStream;

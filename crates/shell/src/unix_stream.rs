@@ -4,7 +4,7 @@ use std::{
     io::{self, IoSlice, Read, Write},
     mem::MaybeUninit,
     os::fd::{AsFd, BorrowedFd},
-sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use reshuffle_list::List;
@@ -44,7 +44,8 @@ impl Stream for UnixStream {
         let Some(descriptor) = attached.as_ref().and_then(|list| list.descriptor()) else {
             return (&self.socket).write_vectored(pieces);
         };
-        let (descriptors, mut space) = ([descriptor], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let (descriptors, mut space) =
+            ([descriptor], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&descriptors));
         let written = sendmsg(&self.socket, pieces, &mut control, SendFlags::NOSIGNAL)?;

@@ -20,7 +20,12 @@ use reshuffle_wire::{
     message,
 };
 
-use crate::{launcher::Launcher, lists::{Attachments, Lists}, network::Host, random::Random};
+use crate::{
+    launcher::Launcher,
+    lists::{Attachments, Lists},
+    network::Host,
+    random::Random,
+};
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(250);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -129,7 +134,9 @@ impl Trainer {
                 break;
             }
             let may_read = reading.located.is_some() || self.config.folder.lease.load(Relaxed) == lease.0;
-            let Some(entry) = reading.located.take().or_else(|| reading.lists.entry(reading.position as usize)) else {
+            let Some(entry) =
+                reading.located.take().or_else(|| reading.lists.entry(reading.position as usize))
+            else {
                 self.ask(Request::Await { lease, position: reading.position }, out);
                 self.reading = Some(reading);
                 return;

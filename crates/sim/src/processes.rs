@@ -111,7 +111,7 @@ impl Scenario {
                 lease: "lease".into(),
                 write_lease,
                 new_list: reshuffle_list::List::private,
-has_had_a_slice: Arc::new(|_| false),
+                has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Duration::ZERO,
         };

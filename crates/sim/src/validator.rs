@@ -70,7 +70,9 @@ impl Validator {
             bytes.is_some_and(|bytes| blake3::hash(&bytes) == entry.hash)
         };
         let count = pass.header.count as usize;
-        while pass.position < count && pass.located.take().or_else(|| pass.lists.entry(pass.position)).as_ref().is_some_and(is_intact) {
+        while pass.position < count
+            && pass.located.take().or_else(|| pass.lists.entry(pass.position)).as_ref().is_some_and(is_intact)
+        {
             (pass.position, pass.locates) = (pass.position + 1, 0);
         }
         if pass.locates == MAX_LOCATES {
@@ -92,7 +94,8 @@ impl Machine for Validator {
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.pass) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => {
-                self.pass = Some(Pass { header, lists: Lists::default(), located: None, position: 0, locates: 0 });
+                self.pass =
+                    Some(Pass { header, lists: Lists::default(), located: None, position: 0, locates: 0 });
             }
             (Response::Located(entry), Some(pass)) => {
                 (pass.located, pass.locates) = (Some(entry), pass.locates + 1);

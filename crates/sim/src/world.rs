@@ -1,10 +1,11 @@
 //! The clock, and the loop that does for every process what the shell does for a real one.
 
-use std::{sync::Arc, 
+use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     fmt,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -380,7 +381,9 @@ impl World {
     }
 
     fn attach(&mut self, host: Host, link: LinkId, list: Arc<List>) {
-        let (Some(&end), Host::Worker(worker)) = (self.processes[&host].ends.get(&link), host) else { return };
+        let (Some(&end), Host::Worker(worker)) = (self.processes[&host].ends.get(&link), host) else {
+            return;
+        };
         if let Some(trainers_link) = *self.network.link(end.other()) {
             self.folders[worker].attachments.put(end.peer, trainers_link, list.clone());
         }

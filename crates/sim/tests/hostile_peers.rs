@@ -92,7 +92,7 @@ impl Victim {
             lease: "lease".into(),
             write_lease: Arc::new(|_| true),
             new_list: reshuffle_list::List::private,
-has_had_a_slice: Arc::new(|_| false),
+            has_had_a_slice: Arc::new(|_| false),
         };
         let (identity, masters) =
             (Identity { name: "w0".into(), incarnation: Incarnation(1) }, vec!["m0".into()]);

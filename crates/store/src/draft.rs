@@ -20,8 +20,8 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub fn new(label: RecordLabel, extents: Extents) -> Self {
-let (original_size, hash) = Default::default();
-Self { gaps: std::iter::once(0..label.size).collect(), label, extents, original_size, hash }
+        let (original_size, hash) = Default::default();
+        Self { gaps: std::iter::once(0..label.size).collect(), label, extents, original_size, hash }
     }
 
     pub fn fill(&mut self, part: Range<u64>) {

@@ -50,8 +50,8 @@ pub use disk::{Disk, File, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapsho
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
-pub use record::Description;
 pub use part_hash::PartHash;
+pub use record::Description;
 pub use recover::ReadErrors;
 pub use repack::Repack;
 pub use reshuffle_plan::Label;

@@ -139,7 +139,15 @@ impl IndexRecord {
             postcard::take_from_bytes::<(_, _, _, _, &[u8], Vec<(u64, u64)>)>(fields).ok()?;
         let original_size = postcard::from_bytes(rest).unwrap_or(OriginalSize::UNKNOWN);
         let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
-        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents: extents[..].into(), original_size })
+        is_sane.then(|| Self {
+            job,
+            sequence,
+            sample,
+            hash,
+            key: key.to_vec(),
+            extents: extents[..].into(),
+            original_size,
+        })
     }
 }
 

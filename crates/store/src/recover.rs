@@ -84,7 +84,7 @@ impl Store {
             durable_before: 1,
             first_sequence: claims.last().map_or(0, |(sequence, _)| *sequence),
             has_noted_sizes: false,
-is_writing: false,
+            is_writing: false,
             is_syncing: false,
         };
         let torn = store.adopt(disk, claims);
@@ -205,7 +205,7 @@ mod tests {
                     hash,
                     key: vec![],
                     extents: extents.into(),
-original_size: Default::default(),
+                    original_size: Default::default(),
                 };
                 let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
                 for (at, byte) in edits {

@@ -104,7 +104,7 @@ impl Stage {
                 lease,
                 write_lease: Arc::new(|_| true),
                 new_list: reshuffle_list::List::private,
-has_had_a_slice: Arc::new(|_| false),
+                has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,
         };
@@ -284,10 +284,13 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     stage.welcome();
     stage.release_epoch_7(to_epoch_8());
     stage.ask_for(7);
-    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if u64::from(it.count) == SAMPLES));
-    let attached = |action: &Action| if let Action::Attach { list, .. } = action { Some(list.clone()) } else { None };
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.count == SAMPLES));
+    let attached =
+        |action: &Action| if let Action::Attach { list, .. } = action { Some(list.clone()) } else { None };
     let list = stage.out.actions.iter().find_map(attached).unwrap();
-    assert!((0..SAMPLES as usize).all(|position| list.with_entry(position, |it| it.is_readable) == Some(true)));
+    assert!(
+        (0..SAMPLES as usize).all(|position| list.with_entry(position, |it| it.is_readable) == Some(true))
+    );
     assert_eq!(stage.last_report().progress.unwrap().ready, None);
 
     stage.is_stuck = |_| false;

@@ -102,6 +102,7 @@ pub fn feed(host: Host, pieces: &Pieces) {
         for action in std::mem::take(&mut out.actions) {
             match action {
                 Action::Dial { link, .. } | Action::OpenMulticast { link, .. } => open.push(link),
+                Action::Attach { .. } => {}
                 Action::Listen(link) => {
                     machine.receive(now, link, body_of(&Listening(Ok(host.to_string()))).into(), &mut out);
                 }

@@ -1,6 +1,6 @@
 //! What a worker may tell its master and its trainers, given what they have told it and what its disk holds.
 
-use std::{sync::Arc, 
+use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     rc::Rc,
@@ -30,9 +30,10 @@ use reshuffle_wire::{
 use super::{
     Verdict, course::CourseWatch, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch,
 };
-use crate::{lists::entry_in, 
+use crate::{
     clients::Folder,
     launcher::Wish,
+    lists::entry_in,
     network::{End, Host},
     scenario::{FaultMix, Scenario, WorkerSetup},
 };
@@ -508,7 +509,12 @@ impl WorkerWatch {
             (Response::Waiting(_), _) => {}
             (Response::Slice(header), _) => {
                 self.check_header(header, &request, slices)?;
-                self.check_entries(0, &Vec::from_iter((0..header.count as usize).map(listed)), &request, slices)?;
+                self.check_entries(
+                    0,
+                    &Vec::from_iter((0..header.count as usize).map(listed)),
+                    &request,
+                    slices,
+                )?;
             }
             (Response::Listed, Request::Await { position, .. }) => {
                 let from_there = (*position as usize..known.served.1.len()).map(listed);

@@ -6,7 +6,7 @@ mod write;
 
 pub(crate) use self::{read::Finding, resize::Move, write::Chunk};
 pub use self::{
-    read::{CheckTask, Checked, LabelTask, DescribeTask, Described, ReadTask, Source},
+    read::{CheckTask, Checked, DescribeTask, Described, LabelTask, ReadTask, Source},
     resize::{GrowTask, Grown, ShrinkTask, Shrunk},
     write::{SyncTask, Synced, WriteTask, Written},
 };

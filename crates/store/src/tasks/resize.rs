@@ -122,7 +122,11 @@ impl ShrinkTask {
             });
             *is_damaged = record.is_none();
             let moved = |record| {
-                (new.slot, IndexRecord { sequence: *sequence, extents: new.extents.clone(), ..record }.fitted_to(new.slot))
+                (
+                    new.slot,
+                    IndexRecord { sequence: *sequence, extents: new.extents.clone(), ..record }
+                        .fitted_to(new.slot),
+                )
             };
             records.extend(record.map(moved));
         }

@@ -29,6 +29,8 @@ pub use self::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },
     serve::{ServeTask, Served},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, MOST_SWEEP_READS, Priority, Task},
+    task::{
+        CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority, Task,
+    },
     watchdog::Watchdog,
 };

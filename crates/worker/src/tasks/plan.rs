@@ -148,7 +148,8 @@ impl PlanTask {
             share.iter().flat_map(Share::slice).filter(|sample| ours.binary_search(sample).is_err()).collect()
         };
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
-        let plan = EpochPlan { released, coming, share, budget, newcomers, exchange, validation: self.validation() };
+        let plan =
+            EpochPlan { released, coming, share, budget, newcomers, exchange, validation: self.validation() };
         PlanOutcome { planner: self.planner, plan }
     }
 
@@ -229,8 +230,8 @@ impl PlanTask {
         if self.spec.grid.is_some() && portion.checkpoint.is_none() {
             return Some(SlicePlan::of_readers(&self.spec, portion, members, worker));
         }
-self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
-let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
+        self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
+            let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
             Some(SlicePlan { samples, rest: None, steps: None })
         })
     }

@@ -5,10 +5,7 @@ use std::{collections::VecDeque, io};
 use reshuffle_plan::JobId;
 use reshuffle_store::{
     Disk, Header, OpenError, ReadErrors, Store,
-    tasks::{
-        CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced,
-        WriteTask, Written,
-    },
+    tasks::{CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced, WriteTask, Written},
 };
 use reshuffle_wire::local::Lease;
 

@@ -72,10 +72,7 @@ impl TrainerSessions {
                 };
                 open
             }
-            Request::Discard { .. }
-            | Request::Holding(_)
-            | Request::Identify
-            | Request::Validation(_) => {
+            Request::Discard { .. } | Request::Holding(_) | Request::Identify | Request::Validation(_) => {
                 unreachable!("no such request waits here")
             }
         };
@@ -110,7 +107,10 @@ impl TrainerSessions {
             self.barrier.holders.insert(rank.of);
             self.holdings.forget_those_ahead(state);
         }
-        is_fit.then(|| Answer { response: Response::Slice(self.header(release, lease, slice.len(), state)), list })
+        is_fit.then(|| Answer {
+            response: Response::Slice(self.header(release, lease, slice.len(), state)),
+            list,
+        })
     }
 
     fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {

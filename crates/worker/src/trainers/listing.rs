@@ -140,7 +140,11 @@ impl Listing {
     pub fn entry(&self, position: usize, cache: &SampleCache) -> Option<Entry> {
         let sample = self.samples[position];
         let extents = cache.store().extents_of(sample).filter(|_| is_servable(sample, cache));
-        self.list()?.with_entry(position, |listed| Entry { key: listed.key.into(), hash: *listed.hash, extents })
+        self.list()?.with_entry(position, |listed| Entry {
+            key: listed.key.into(),
+            hash: *listed.hash,
+            extents,
+        })
     }
 
     /// Takes back the places of samples that have left them. Call it before trainers are answered.
@@ -174,14 +178,16 @@ impl Listing {
             requested.sort_unstable();
             requested.dedup();
             let ends = requested.iter().copied().skip(1).chain([self.samples.len()]);
-            let ahead = requested.iter().zip(ends).flat_map(|(&first, end)| first..end.min(first + POSITIONS_AHEAD));
+            let ahead =
+                requested.iter().zip(ends).flat_map(|(&first, end)| first..end.min(first + POSITIONS_AHEAD));
             has_news |= self.update(ahead.take(POSITIONS_A_TURN), ListCause::Request, cache, pool);
         }
         if self.sweep.is_empty() && !cache.is_moving() && mem::take(&mut self.is_sweep_due) {
             (self.sweep, has_news) = (0..self.samples.len(), true);
         }
         if !self.sweep.is_empty() && self.sweep_reads < MOST_SWEEP_READS.min(pool.width()) {
-            let readable = self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
+            let readable =
+                self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
             let start = self.sweep.start + readable.count();
             self.sweep.start = self.sweep.end.min(start + POSITIONS_A_TURN);
             self.update(start..self.sweep.start, ListCause::Sweep, cache, pool);
@@ -212,7 +218,8 @@ impl Listing {
             listed.list.publish(at, pointer);
             let mut state = EntryState::Named;
             if is_still_held {
-                self.current.insert_unique(hash_of(sample), position, |&it| hash_of(self.samples[it as usize]));
+                self.current
+                    .insert_unique(hash_of(sample), position, |&it| hash_of(self.samples[it as usize]));
                 state = if is_servable(sample, cache) { EntryState::Readable } else { EntryState::Current };
             }
             self.set_state(at, state);

@@ -67,7 +67,8 @@ impl Lookup<'_> {
     /// Whether some key cannot be known yet, since its sample has never been here. In a long slice this may show only
     /// once those before it have been listed.
     pub fn lacks_names(&self) -> bool {
-        let unlisted = self.slice.iter().zip(self.listing.states()).filter(|(_, it)| **it == EntryState::Absent);
+        let unlisted =
+            self.slice.iter().zip(self.listing.states()).filter(|(_, it)| **it == EntryState::Absent);
         unlisted.take(AHEAD_SAMPLES).any(|(&sample, _)| !self.is_held(sample))
     }
 
@@ -76,7 +77,9 @@ impl Lookup<'_> {
     pub fn is_listed(&mut self, position: usize, phase: &mut LookupPhase) -> bool {
         let (sample, plan) = (self.slice[position], self.cache.plan());
         let is_discarded = !plan.is_pinned(sample) && !plan.is_on_its_way(sample);
-        if self.is_readable(position) || (is_discarded && self.listing.states()[position] != EntryState::Absent) {
+        if self.is_readable(position)
+            || (is_discarded && self.listing.states()[position] != EntryState::Absent)
+        {
             return true;
         }
         if *phase == LookupPhase::New && !self.is_held(sample) && !self.cache.plan().is_on_its_way(sample) {

@@ -36,13 +36,14 @@ use reshuffle_wire::{
 };
 
 use self::{
-slice_listings::SliceListings,    barrier::{Ask, Barrier},
+    barrier::{Ask, Barrier},
     discards::Discards,
     holdings::Holdings,
     lease::LeaseFile,
     listing::{Listing, POSITIONS_A_TURN},
     lookup::LookupPhase,
     read_wait::ReadWait,
+    slice_listings::SliceListings,
 };
 pub use self::{discards::SavedDiscards, validation::ValidationSessions};
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
@@ -278,7 +279,9 @@ impl TrainerSessions {
             self.slice_use = SliceUse::Reading;
         }
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none());
+        waiters.retain(|&link, waiter| {
+            self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none()
+        });
         self.waiters = waiters;
         self.pin_some(state, cache);
         self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty()

@@ -47,7 +47,8 @@ impl SliceListings {
         }
         let coming = state.coming_samples.as_ref();
         self.coming.take_if(|listing| !coming.is_some_and(|samples| listing.adopt(samples)));
-        let has_arrived = state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
+        let has_arrived =
+            state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
         let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
         if let Some(samples) = coming.filter(|_| has_arrived && is_news) {
             self.coming.get_or_insert_with(|| Listing::new(samples.clone(), self.new_list, cache)).sweep();

@@ -84,7 +84,9 @@ impl ValidationSessions {
         });
         self.listings().for_each(|listing| listing.follow_the_store(now, cache));
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| self.answer(now, waiter, parts, state, cache).map(|it| it.send(link, out)).is_none());
+        waiters.retain(|&link, waiter| {
+            self.answer(now, waiter, parts, state, cache).map(|it| it.send(link, out)).is_none()
+        });
         self.waiters = waiters;
         self.make_room(state, cache);
         self.listings().fold(false, |has_more, listing| listing.begin_reads(cache, pool) | has_more)
@@ -107,8 +109,7 @@ impl ValidationSessions {
             waiter.reassure_at = now + REASSURE_EVERY;
             let problem = self.listings.iter().find_map(|(_, listing)| listing.problem());
             let waiting_for = problem.map_or_else(&waiting_for, |it| format!("{}, which {it}", self.name));
-            out.send(link, &Response::Waiting(Progress { waiting_for, ..Progress::default() }),
-            );
+            out.send(link, &Response::Waiting(Progress { waiting_for, ..Progress::default() }));
         }
     }
 
@@ -148,7 +149,10 @@ impl ValidationSessions {
             if position as usize >= part.samples.len() {
                 return refuse(Refusal::Invalid(format!("the validation part has no position {position}")));
             }
-            return Some(Answer { response: Response::Located(lookup.one_sample(position as usize, phase)?), list });
+            return Some(Answer {
+                response: Response::Located(lookup.one_sample(position as usize, phase)?),
+                list,
+            });
         }
         if !lookup.whole_slice(phase) {
             return None;
