@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare test-nccl test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -149,13 +149,19 @@ bench-idle: $(TOOLS_READY)
 # Against other loaders, as in docs/benchmarks.md: make compare ARGS='--workers 32 --runs 1'
 # Streaming wants an older numpy, so it gets an environment apart. Naming torch's version keeps pip from
 # fetching a second one.
-compare: $(TOOLS_READY)
+compare: compare-tools
+	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare $(ARGS)
+
+# A loader process's CPU for a sample, against LitData's.
+loader-cpu: compare-tools
+	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare.loader_cpu $(ARGS)
+
+compare-tools: $(TOOLS_READY)
 	cargo build --release -p reshuffle -p reshuffle-python
 	install $(TARGET)/release/libreshuffle_native.so python/reshuffle/_native.abi3.so
 	$(call light-venv,$(COMPARE_VENV))
 	$(COMPARE_VENV)/bin/python -m pip install --quiet --no-cache-dir -r benchmarks/compare/requirements.txt \
-		"$$($(TOOLS)/bin/python -m pip freeze | grep ^torch==)"
-	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare $(ARGS)
+		"$$($(TOOLS)/bin/python -m pip freeze | grep ^torch==)" litdata==0.2.78 blake3
 
 # Afterwards target/venv/bin holds `reshuffle`, and a `python` that imports this checkout's package.
 develop: $(TOOLS_READY)

@@ -9,17 +9,20 @@ import multiprocessing
 import re
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-try:
-    from . import mosaic, ours, sampler, script, tables
-except ModuleNotFoundError as error:
-    sys.exit(f"{error.name} is not installed; `make compare` installs it and runs this")
 from .job import BATCH, Job
 from .measure import measure
+from .offline import forget_clouds, leave_the_network
+
+leave_the_network()
+try:
+    from . import lit, mosaic, ours, ray_data, sampler, script, tables
+except ModuleNotFoundError as error:
+    sys.exit(f"{error.name} is not installed; `make compare` installs it and runs this")
 
 SWEPT_SHARD_SAMPLES = [1, 2, 4, 8]
 SWEEP_EPOCHS = 4
@@ -41,25 +44,36 @@ def global_streaming(shard_samples):
 def reshuffling_rivals(shard_samples):
     return {
         f"Streaming, global shuffle, {shard_samples} a shard": global_streaming(shard_samples),
+        "LitData, global shuffle, 1 a chunk": partial(lit.start, chunk_samples=1, reshuffles=True),
         "DistributedSampler, no cache": sampler.start,
         "DistributedSampler, LRU cache": partial(sampler.start, policy=sampler.LeastRecentlyUsed),
         "DistributedSampler, cache with foresight": partial(sampler.start, policy=sampler.Foresight),
         "a script that copies from the last owner": script.start,
+        "Ray Data, `random_shuffle`": ray_data.start,
     }
 
 
 def staying_rivals(job):
-    default = partial(mosaic.start, shard_samples=job.slice_samples // DEFAULT_SHARDS_PER_WORKER)
+    shard_samples = job.slice_samples // DEFAULT_SHARDS_PER_WORKER
+    default = partial(mosaic.start, shard_samples=shard_samples)
     return {
         "Streaming, default": default,
         "Streaming, default, mixed when written": partial(default, mixed=True),
+        "LitData, default": partial(lit.start, chunk_samples=shard_samples, reshuffles=False),
     }
 
 
 def measure_all(job, contenders, at_once):
-    with ProcessPoolExecutor(at_once) as pool:
-        pending = {name: pool.submit(measure, job, start) for name, start in contenders.items()}
-        return {name: outcome.result() for name, outcome in pending.items()}
+    """Each contender gets a new process, since Ray leaves threads and settings behind."""
+    outcomes, running = {}, set()
+    for name, start in contenders.items():
+        if len(running) >= at_once:
+            running = wait(running, return_when=FIRST_COMPLETED).not_done
+        pool = ProcessPoolExecutor(1)
+        outcomes[name] = pool.submit(measure, job, start)
+        running.add(outcomes[name])
+        pool.shutdown(wait=False)
+    return {name: outcome.result() for name, outcome in outcomes.items()}
 
 
 def best_shard_samples(job, at_once):
@@ -121,6 +135,7 @@ def main():
     # Hundreds of trainers then share one import of torch.
     multiprocessing.set_start_method("fork")
     with tempfile.TemporaryDirectory(prefix="compare-") as folder:
+        forget_clouds(Path(folder))
         sizes = args.workers, args.slice_samples, args.sample_bytes
         job = Job(Path(folder) / "corpus", *sizes, args.mbit * 1e6, args.epochs)
         job.write_corpus()

@@ -102,7 +102,9 @@ def measure(job, start):
         tempfile.TemporaryDirectory(dir=job.corpus.parent) as folder,
         start(job, Path(folder)) as service,
         watch_disks([service.disk(rank) for rank in range(job.workers)]) as peak,
-        contextlib.closing(Trainers(service, job.workers)) as trainers,
+        contextlib.closing(
+            service.trainers() if hasattr(service, "trainers") else Trainers(service, job.workers)
+        ) as trainers,
     ):
         trainers.answers()
         # The clock never stops, because our link goes on working between epochs.

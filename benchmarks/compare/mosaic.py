@@ -60,9 +60,6 @@ class Streaming(LinkService):
             LOCAL_WORLD_SIZE="1",
             GLOO_SOCKET_IFNAME="lo",
             S3_ENDPOINT_URL=f"http://127.0.0.1:{self.link.server_port}",
-            NO_PROXY="127.0.0.1",
-            AWS_ACCESS_KEY_ID="unchecked",
-            AWS_SECRET_ACCESS_KEY="unchecked",
         )
         # Nodes that share a machine would otherwise pick the same names for shared memory and lock files.
         prefix._each_prefix_int = lambda: itertools.count(os.getpid())
