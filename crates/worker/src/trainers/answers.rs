@@ -13,8 +13,13 @@ use super::{
     TrainerSessions, Waiter,
     barrier::Ask,
     lookup::{Lookup, LookupPhase},
+    position_in,
+    rounds::Admission,
 };
 use crate::{cache::SampleCache, epoch::EpochState};
+
+const MUST_DISCARD: &str = "the disk is full of samples that were never discarded; with --rounds, read the slice in order \
+     and discard each sample once it is read (part.discard(i), or Dataset(discard=True))";
 
 /// A response, and the list that goes with it.
 pub struct Answer {
@@ -77,6 +82,13 @@ impl TrainerSessions {
             }
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
+        if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice()) {
+            match self.rounds.admit(position as usize, slice, &self.discards, cache) {
+                Admission::Answer => {}
+                Admission::Wait => return None,
+                Admission::NoRoom => return refuse(Refusal::Invalid(MUST_DISCARD.into())),
+            }
+        }
         let listing = self.listings.released()?;
         let list = Some(listing.list()?.clone());
         let mut lookup = Lookup { slice, listing, discards: &mut self.discards, cache };
@@ -94,6 +106,7 @@ impl TrainerSessions {
                 let is_listed = lookup.is_listed(position as usize, &mut waiter.phase);
                 return is_listed.then_some(Answer { response: Response::Listed, list });
             }
+            _ if state.spec.rounds() > 1 => true,
             Request::Reopen { .. } => true,
             Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => true,
             _ => {

@@ -65,7 +65,7 @@ pub enum EntryState {
     Absent,
     /// It has the key, hash and size, but the sample has left the place that it gives.
     Named,
-    /// It gives the place of the copy that is held, which is not durable yet, or is in doubt.
+    /// It gives the place of the copy that is held, which fell into doubt while it was being listed.
     Current,
     Readable,
 }
@@ -121,7 +121,7 @@ impl Listing {
         self.spare_records == 0
     }
 
-    /// Has every sample listed that is on the disk.
+    /// Has every sample listed that is durable.
     pub fn sweep(&mut self) {
         self.is_sweep_due = true;
     }
@@ -159,8 +159,8 @@ impl Listing {
         let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
         self.has_departures_left = departed.len() == DEPARTURES_A_TURN;
         for sample in departed.into_iter().filter_map(RecordId::sample) {
-            let found = self.current.find_entry(hash_of(sample), |&it| self.samples[it as usize] == sample);
-            if let Ok((position, _)) = found.map(|entry| entry.remove()) {
+            // A slice may have a sample more than once.
+            while let Some(position) = self.take_current(sample) {
                 self.set_state(position as usize, EntryState::Named);
                 self.is_sweep_due |= cache.store().is_written(sample);
             }
@@ -237,12 +237,15 @@ impl Listing {
         let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
         for at in among {
             let (sample, state) = (self.samples[at], self.states[at]);
-            let needs_record = state == EntryState::Absent || (state == EntryState::Named && !self.is_full());
-            if needs_record && !self.is_being_read[at] && cache.store().describe_in(&mut records, sample) {
+            let is_final = state == EntryState::Readable || (state == EntryState::Named && self.is_full());
+            if is_final || self.is_being_read[at] || !is_servable(sample, cache) {
+                continue;
+            }
+            if state != EntryState::Current && cache.store().describe_in(&mut records, sample) {
                 self.is_being_read[at] = true;
                 self.spare_records -= usize::from(state == EntryState::Named);
                 positions.push(at as u32);
-            } else if state == EntryState::Current && is_servable(sample, cache) {
+            } else if state == EntryState::Current {
                 self.set_state(at, EntryState::Readable);
                 has_news = true;
             }
@@ -255,6 +258,11 @@ impl Listing {
             pool.submit(Task::List(ListTask { list, cause, positions, records }));
         }
         has_news
+    }
+
+    fn take_current(&mut self, sample: SampleId) -> Option<u32> {
+        let found = self.current.find_entry(hash_of(sample), |&it| self.samples[it as usize] == sample);
+        Some(found.ok()?.remove().0)
     }
 
     fn set_state(&mut self, position: usize, state: EntryState) {

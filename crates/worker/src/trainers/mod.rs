@@ -12,6 +12,8 @@
 //! | `listing` | the list of a slice, which trainers map |
 //! | `lookup` | how to get its samples ready for a trainer |
 //! | `read_wait` | how long they have waited for those |
+//! | `repeats` | the samples that the slice has more than once |
+//! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
 //! | `slice_listings` | which slices are listed, and when |
 //! | `validation` | the requests for the validation split, which touch none of the above |
 
@@ -23,6 +25,8 @@ mod lease;
 mod listing;
 mod lookup;
 mod read_wait;
+mod repeats;
+mod rounds;
 mod slice_listings;
 mod validation;
 
@@ -43,9 +47,12 @@ use self::{
     listing::{Listing, POSITIONS_A_TURN},
     lookup::LookupPhase,
     read_wait::ReadWait,
+    rounds::Rounds,
     slice_listings::SliceListings,
 };
-pub use self::{discards::SavedDiscards, validation::ValidationSessions};
+pub use self::{
+    discards::SavedDiscards, repeats::Repeats, rounds::ArrivingSlice, validation::ValidationSessions,
+};
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
 const REASSURE_EVERY: Duration = ms(250);
@@ -64,6 +71,7 @@ pub struct TrainerSessions {
     to_pin: Range<usize>,
     pub discards: Discards,
     read_wait: ReadWait,
+    rounds: Rounds,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -103,6 +111,13 @@ fn lease_in(request: &Request) -> Option<Lease> {
     }
 }
 
+fn position_in(request: &Request) -> Option<u32> {
+    match *request {
+        Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+        _ => None,
+    }
+}
+
 impl TrainerSessions {
     pub fn new(
         name: String,
@@ -122,6 +137,7 @@ impl TrainerSessions {
             to_pin: 0..0,
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
+            rounds: Rounds::default(),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -215,7 +231,7 @@ impl TrainerSessions {
     /// The position in the coming slice that a stream in reading order should bring next: the first that a
     /// read waits for, since loader processes read ahead; or before the release, the first that will be read.
     pub fn awaited_position(&self, state: &EpochState, cache: &SampleCache) -> Option<u32> {
-        if state.goal.and(state.early_start())? == EarlyStart::Asked {
+        if state.goal.filter(|_| state.spec.rounds() == 1).and(state.early_start())? == EarlyStart::Asked {
             return self.early_start();
         }
         let mut reads = self.waiting_reads(state).into_iter();
@@ -232,11 +248,9 @@ impl TrainerSessions {
 
     /// By position in the released slice.
     fn waiting_reads(&self, state: &EpochState) -> BTreeMap<u32, SampleId> {
-        let reads = self.waiters.values().filter_map(|waiter| match waiter.request {
-            Request::Await { position, .. } | Request::Locate { position, .. } => {
-                Some((position, *state.released_samples()?.get(position as usize)?))
-            }
-            _ => None,
+        let reads = self.waiters.values().filter_map(|waiter| {
+            let position = position_in(&waiter.request)?;
+            Some((position, *state.released_samples()?.get(position as usize)?))
         });
         reads.collect()
     }
@@ -269,7 +283,10 @@ impl TrainerSessions {
     ) -> bool {
         self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
-            self.discards.follow(lease, slice, cache);
+            self.discards.follow(lease, slice, state.released_repeats(), cache);
+        }
+        if let Some(slice) = state.arriving_slice() {
+            self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
         }
         self.listings.follow(now, state, cache);
         if state.is_in_effect() {
