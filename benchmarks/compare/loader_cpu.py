@@ -59,7 +59,6 @@ def rate_of(processes: int, socket: str, samples: int) -> float:
 def measure(folder: Path, sample_bytes: int, samples: int, rounds: int) -> list[str]:
     from blake3 import blake3
     from litdata import StreamingDataLoader, StreamingDataset
-
     from tests.cluster import Cluster
 
     from .lit import write_chunks

@@ -7,7 +7,6 @@ import struct
 import sys
 
 from pytest import MonkeyPatch
-
 from tests.no_cloud import close_every_cloud
 
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1

@@ -5,7 +5,7 @@
 
 use std::{
     hash::BuildHasher,
-    mem,
+    io, mem,
     ops::Range,
     sync::{Arc, mpsc::Receiver},
     time::Duration,
@@ -56,8 +56,9 @@ pub struct Listing {
     /// The positions that trainers wait for.
     requested: Vec<usize>,
     is_reading_requested: bool,
-    /// What went wrong with the list's memory, and when to try again.
-    failure: Option<(String, Time)>,
+    /// What went wrong with the list's memory at the last attempt.
+    failure: Option<io::Error>,
+    try_again_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +91,7 @@ impl Listing {
             requested: Vec::new(),
             is_reading_requested: false,
             failure: None,
+            try_again_at: None,
         }
     }
 
@@ -132,7 +134,7 @@ impl Listing {
     }
 
     pub fn problem(&self) -> Option<String> {
-        let (cause, _) = self.failure.as_ref()?;
+        let cause = self.failure.as_ref()?;
         Some(format!("cannot list its samples for trainers ({cause}); check its memory and its ulimits"))
     }
 
@@ -149,11 +151,11 @@ impl Listing {
 
     /// Takes back the places of samples that have left them. Call it before trainers are answered.
     pub fn follow_the_store(&mut self, now: Time, cache: &SampleCache) {
-        self.failure.take_if(|(_, try_again_at)| now >= *try_again_at);
-        if self.list.is_none() && self.failure.is_none() {
+        self.try_again_at.take_if(|at| now >= *at);
+        if self.list.is_none() && self.try_again_at.is_none() {
             match (self.new_list)(self.samples.len()) {
-                Ok(list) => self.list = Some(Arc::new(list)),
-                Err(error) => self.failure = Some((error.to_string(), now + TRY_AGAIN_AFTER)),
+                Ok(list) => (self.list, self.failure) = (Some(Arc::new(list)), None),
+                Err(error) => self.fail(now, error),
             }
         }
         let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
@@ -170,7 +172,7 @@ impl Listing {
     /// Begins the reads that are due. Returns whether it has more to do at once.
     pub fn begin_reads(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) -> bool {
         let mut requested = mem::take(&mut self.requested);
-        if self.list.is_none() || self.failure.is_some() {
+        if self.list.is_none() || self.try_again_at.is_some() {
             return false;
         }
         let mut has_news = self.has_departures_left;
@@ -206,8 +208,9 @@ impl Listing {
             ListCause::Request => self.is_reading_requested = false,
         }
         let are_still_held = cache.finish_describing(listed.records);
+        self.failure = None;
         let entries = listed.entries.unwrap_or_else(|error| {
-            (self.failure, self.is_sweep_due) = (Some((error.to_string(), now + TRY_AGAIN_AFTER)), true);
+            self.fail(now, error);
             self.is_being_read.fill(false);
             Vec::new()
         });
@@ -258,6 +261,11 @@ impl Listing {
             pool.submit(Task::List(ListTask { list, cause, positions, records }));
         }
         has_news
+    }
+
+    fn fail(&mut self, now: Time, error: io::Error) {
+        (self.failure, self.try_again_at, self.is_sweep_due) =
+            (Some(error), Some(now + TRY_AGAIN_AFTER), true);
     }
 
     fn take_current(&mut self, sample: SampleId) -> Option<u32> {

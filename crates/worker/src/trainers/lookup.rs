@@ -42,7 +42,7 @@ impl Lookup<'_> {
         let seen = if let LookupPhase::ReadableBefore(position) = *phase { position } else { 0 };
         // A sample may have been lost since it was seen.
         let Some(unfit) = (seen..self.slice.len()).chain(0..seen).find(|&it| !self.is_fit(it)) else {
-            return !self.listing.is_behind();
+            return !self.listing.is_behind() && !self.cache.is_moving();
         };
         if *phase == LookupPhase::New {
             self.listing.sweep();
