@@ -303,7 +303,7 @@ BUGS = {
         (
             "list/src/writer.rs",
             "self.publish(position, self.pointer(position).with_readable(is_readable));",
-            "self.publish(position, Pointer(self.pointer(position).with_readable(true).0 * is_readable as u64));",
+            "self.publish(position, Pointer((self.pointer(position).0 | 1) * is_readable as u64));",
         ),
     ],
     "resend what was acknowledged": [

@@ -6,7 +6,7 @@ import socket
 import struct
 import sys
 
-from pytest import MonkeyPatch
+import pytest
 from tests.no_cloud import close_every_cloud
 
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
@@ -24,7 +24,7 @@ def leave_the_network() -> None:
 
 def forget_clouds(folder: os.PathLike[str]) -> None:
     """Points every default at a closed port on loopback, and gives S3 clients a key that nobody checks."""
-    close_every_cloud(folder, MonkeyPatch())
+    close_every_cloud(folder, pytest.MonkeyPatch())
     os.environ.update(
         http_proxy=os.environ["https_proxy"],
         AWS_ACCESS_KEY_ID="unchecked",

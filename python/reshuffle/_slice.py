@@ -130,7 +130,7 @@ class Samples(_LazySequence[bytes]):
         return self._native.read(position)
 
     def _read_in_runs(self, positions: Sequence[int]) -> Iterator[list[tuple[str, bytes]]]:
-        """Yields `(key, sample)` for the positions, in runs. Small samples share one call of the extension."""
+        """Yields `(key, sample)` for the positions, in runs. Small samples share one native call."""
         done, ahead = 0, MOST_IN_A_RUN
         while done < len(positions):
             run = self._native.read_some(positions[done : done + ahead])
