@@ -14,8 +14,6 @@ from pathlib import Path
 
 import pytest
 
-import reshuffle
-
 
 def open_lists():
     """The inode of each list that this process has open."""
@@ -80,17 +78,13 @@ def test_after_a_wipe_a_slice_keeps_its_keys_and_is_read_directly_again(up, corp
         cluster.signal("w0", signal.SIGCONT)
 
 
-def test_a_worker_that_cannot_make_a_list_says_so_and_tries_again(up, tmp_path):
+@pytest.mark.parametrize("limit", [0, 10], ids=["no table", "no records"])
+def test_a_worker_that_cannot_share_a_list_still_serves(up, tmp_path, limit):
     for name in ("train/a", "val/b"):
         (path := tmp_path / "split" / name).parent.mkdir(parents=True)
         path.write_text(name)
     cluster = up(1, "--validation", "val/*", corpus=tmp_path / "split")
     cluster.epoch(0)
-    pid, worker = cluster.nodes["w0"]["pid"], cluster.connect("w0")
-    roomy = resource.prlimit(pid, resource.RLIMIT_FSIZE)
-    for limit in (0, 10):  # for its table, and then for its records
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, roomy[1]))
-        with pytest.raises(reshuffle.Timeout, match="cannot list its samples"):
-            worker.validation(timeout=1.6)
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, roomy)
-    assert list(worker.validation(timeout=60)) == [b"val/b"]
+    resource.prlimit(cluster.nodes["w0"]["pid"], resource.RLIMIT_FSIZE, (limit, limit))
+    part = cluster.connect("w0").validation(timeout=60)
+    assert (part.keys, part.sizes, list(part)) == (["val/b"], [5], [b"val/b"])

@@ -95,10 +95,9 @@ impl<'a> Exchange<'a> {
         })
     }
 
-    /// The list that came with the last answer, which has so many positions.
-    pub fn take_list(&mut self, count: u32) -> Result<MappedList, ClientError> {
-        let lost = || io::Error::other("its descriptor did not arrive, as when too many files are open");
-        let list = self.attached.take().ok_or_else(lost).and_then(|it| MappedList::new(it, count as usize));
+    /// The list that came with the last answer, if one did. It has so many positions.
+    pub fn take_list(&mut self, count: u32) -> Result<Option<MappedList>, ClientError> {
+        let list = self.attached.take().map(|it| MappedList::new(it, count as usize)).transpose();
         list.map_err(|cause| ClientError::Unmappable { socket: self.socket.into(), cause })
     }
 

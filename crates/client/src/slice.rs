@@ -61,8 +61,13 @@ impl Slice {
 
     pub(crate) fn request(socket: &Path, mut exchange: Exchange, ask: &Request) -> Result<Self, ClientError> {
         let Response::Slice(header) = exchange.ask(ask)? else { return Err(exchange.protocol_error()) };
-        let lists = Lists::new(exchange.take_list(header.count)?);
-        Ok(Self { socket: socket.into(), header, lists, files: OpenFiles::default() })
+        let slice =
+            Self { socket: socket.into(), header, lists: Lists::default(), files: OpenFiles::default() };
+        slice.take_list(&mut exchange).map(|()| slice)
+    }
+
+    fn take_list(&self, exchange: &mut Exchange) -> Result<(), ClientError> {
+        exchange.take_list(self.header.count).map(|list| list.into_iter().for_each(|it| self.lists.add(it)))
     }
 
     pub fn len(&self) -> usize {
@@ -263,9 +268,16 @@ impl Slice {
         }
         let goal = format!("sample {position} of epoch {}", self.epoch());
         let mut exchange = Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait);
-        let request = Request::Await { lease: self.header.lease, position: position as u32 };
-        let Response::Listed = exchange.ask(&request)? else { return Err(exchange.protocol_error()) };
-        self.lists.add(exchange.take_list(self.header.count)?);
+        let request = self
+            .in_validation(position)
+            .unwrap_or(Request::Await { lease: self.lease(), position: position as u32 });
+        let (Response::Listed(entry) | Response::Located(entry)) = exchange.ask(&request)? else {
+            return Err(exchange.protocol_error());
+        };
+        self.take_list(&mut exchange)?;
+        if self.listed(position)?.is_none() {
+            self.lists.add_unlisted(position, self.len(), entry);
+        }
         self.listed(position)?.ok_or_else(|| exchange.protocol_error())
     }
 
@@ -274,21 +286,24 @@ impl Slice {
         Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait)
     }
 
+    /// The request for one sample, if this is a validation part.
+    fn in_validation(&self, position: usize) -> Option<Request> {
+        let members = self.header.is_validation().then(|| self.header.members.clone())?;
+        Some(Request::Validation(ValidationRequest {
+            members: Some(members),
+            position: Some(position as u32),
+        }))
+    }
+
     /// Asks the worker where a good copy lies, which it fetches if need be.
     fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {
-        let (header, position) = (&self.header, position as u32);
-        let request = if header.is_validation() {
-            Request::Validation(ValidationRequest {
-                members: Some(header.members.clone()),
-                position: Some(position),
-            })
-        } else {
-            Request::Locate { lease: header.lease, position }
-        };
+        let request = self
+            .in_validation(position)
+            .unwrap_or(Request::Locate { lease: self.lease(), position: position as u32 });
         let Response::Located(Entry { extents: Some(extents), .. }) = exchange.ask(&request)? else {
             return Err(exchange.protocol_error());
         };
-        self.lists.add(exchange.take_list(header.count)?);
+        self.take_list(exchange)?;
         Ok(extents.into_vec())
     }
 }

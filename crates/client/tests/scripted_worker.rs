@@ -33,7 +33,7 @@ struct Answer(Response, Option<Arc<List>>);
 impl Answer {
     fn with_list_of(response: Response, entry: Option<Entry>) -> Vec<Self> {
         let list = List::shared(1).unwrap();
-        if let Some(Entry { key, hash, extents }) = entry {
+        if let Some(Entry { key, hash, extents, .. }) = entry {
             let (is_readable, extents) = (extents.is_some(), extents.or(good().extents).unwrap());
             let entry = ListEntry { key: &key, hash: &hash, original_size: None, extents, is_readable };
             list.publish(0, list.append([entry]).unwrap()[0]);
@@ -124,7 +124,13 @@ impl Machine {
 }
 
 fn at(extents: &[(u64, u64)]) -> Entry {
-    Entry { key: b"a".into(), hash: blake3::hash(SAMPLE).into(), extents: Some(extents.into()) }
+    Entry {
+        key: b"a".into(),
+        hash: blake3::hash(SAMPLE).into(),
+        size: SAMPLE.len() as u64,
+        original_size: None,
+        extents: Some(extents.into()),
+    }
 }
 
 fn good() -> Entry {
@@ -237,7 +243,7 @@ fn a_socket_may_be_late_and_lie_deeper_than_an_address_can_say() {
 
 #[test]
 fn the_list_of_a_restarted_worker_serves_later_reads() {
-    let listed = Answer::with_list_of(Response::Listed, Some(good()));
+    let listed = Answer::with_list_of(Response::Listed(good()), Some(good()));
     for (first, answer) in [(Some(at(&[(0, 11)])), located(good())), (None, listed)] {
         let machine = Machine::new();
         let worker = machine.serve(vec![machine.listing(first), answer]);
@@ -254,9 +260,10 @@ fn the_list_of_a_restarted_worker_serves_later_reads() {
 }
 
 #[test]
-fn a_list_that_does_not_arrive_is_an_error() {
+fn with_no_list_each_entry_is_asked_for_once() {
     let machine = Machine::new();
-    machine.serve(vec![vec![Answer(machine.listing(good()).remove(0).0, None)]]);
-    let outcome = machine.worker().epoch(3, None, None, &mut keep_waiting);
-    assert!(matches!(outcome, Err(ClientError::Unmappable { .. })));
+    let responses = [machine.listing(good()).remove(0).0, Response::Listed(good())];
+    machine.serve(responses.map(|response| vec![Answer(response, None)]).into());
+    let slice = machine.slice();
+    assert_eq!([slice.read(0).unwrap(), slice.read(0).unwrap()], [SAMPLE; 2]);
 }

@@ -55,10 +55,10 @@ impl List {
         Ok(Self::new(len, Memory::Shared { file, read_only, table }))
     }
 
-    /// The same on the heap, for a worker and trainers that are simulated in one process.
-    pub fn private(len: usize) -> io::Result<Self> {
+    /// The same on the heap, for a worker that is simulated or cannot make a shared one.
+    pub fn private(len: usize) -> Self {
         let table = (0..len).map(|_| AtomicU64::new(0)).collect();
-        Ok(Self::new(len, Memory::Private { file: Mutex::default(), table }))
+        Self::new(len, Memory::Private { file: Mutex::default(), table })
     }
 
     fn new(len: usize, memory: Memory) -> Self {

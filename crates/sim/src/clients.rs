@@ -202,7 +202,7 @@ impl Machine for Trainer {
         match (message::decode(&body).expect("a worker's answers are well formed"), &mut self.reading) {
             (Response::Waiting(_), _) => return,
             (Response::Slice(header), _) => self.begin(header),
-            (Response::Listed, Some(_)) => {}
+            (Response::Listed(_), Some(_)) => {}
             (Response::Located(entry), Some(reading)) => {
                 (reading.located, reading.locates) = (Some(entry), reading.locates + 1);
             }

@@ -46,6 +46,8 @@ pub fn entry_in(list: &List, position: usize) -> Option<Entry> {
     list.with_entry(position, |it| Entry {
         key: it.key.into(),
         hash: *it.hash,
+        size: it.extents.iter().map(|&(_, len)| len).sum(),
+        original_size: it.original_size,
         extents: it.is_readable.then_some(it.extents),
     })
 }

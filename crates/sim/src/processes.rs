@@ -110,7 +110,7 @@ impl Scenario {
                 data: "data".into(),
                 lease: "lease".into(),
                 write_lease,
-                new_list: reshuffle_list::List::private,
+                new_list: |len| Ok(reshuffle_list::List::private(len)),
                 has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Duration::ZERO,

@@ -91,7 +91,7 @@ impl Victim {
             data: "data".into(),
             lease: "lease".into(),
             write_lease: Arc::new(|_| true),
-            new_list: reshuffle_list::List::private,
+            new_list: |len| Ok(reshuffle_list::List::private(len)),
             has_had_a_slice: Arc::new(|_| false),
         };
         let (identity, masters) =
@@ -152,7 +152,8 @@ impl Victim {
             goal: Some(first_goal(stream)),
             checkpoint: None,
         })));
-        // The plan comes back from the worker's pool at its next turn.
+        // The plan comes back from the worker's pool at its next turn, and the cache at the one after.
+        self.order(Order::Alive);
         self.order(Order::Alive);
     }
 

@@ -3,6 +3,7 @@
 //! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
 //! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
 //! It says so in the slice's list, which all trainers map. Its descriptor comes with `Slice`, `Listed` and `Located`.
+//! A trainer that gets no descriptor asks for each entry, which is slower and still right.
 //!
 //! Any change to these messages, the list or the lease file needs a new [version](crate::version::TRAINERS).
 
@@ -93,7 +94,7 @@ pub enum Response {
     Waiting(Progress),
     /// Its list lacks the samples that have yet to arrive, since a key comes only with its bytes.
     Slice(SliceHeader),
-    Listed,
+    Listed(Entry),
     Located(Entry),
     Refused(Refusal),
     /// `job` is absent until the worker has heard from a master.
@@ -198,6 +199,10 @@ pub struct Entry {
     /// The sample's path inside the corpus. Bytes, because file names need not be UTF-8.
     pub key: Vec<u8>,
     pub hash: [u8; 32],
+    /// As it is stored.
+    pub size: u64,
+    /// After decompression, if the worker knows it.
+    pub original_size: Option<u64>,
     /// (offset, length) in the data file; the sample is their concatenation. Absent while the worker
     /// has no copy, in which case `Locate` fetches one.
     pub extents: Option<SmallVec<[(u64, u64); 1]>>,

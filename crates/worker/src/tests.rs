@@ -103,7 +103,7 @@ impl Stage {
                 data,
                 lease,
                 write_lease: Arc::new(|_| true),
-                new_list: reshuffle_list::List::private,
+                new_list: |len| Ok(reshuffle_list::List::private(len)),
                 has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,

@@ -492,7 +492,7 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
             }
-            (Response::Listed | Response::Located(_), Some(lease)) => {
+            (Response::Listed(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
                 self.serves(|it| Some(it) == leased.as_ref(), slices)?;
             }
@@ -516,7 +516,9 @@ impl WorkerWatch {
                     slices,
                 )?;
             }
-            (Response::Listed, Request::Await { position, .. }) => {
+            (Response::Listed(entry), Request::Await { position, .. }) => {
+                self.check_entries(*position as usize, &[Some(entry.clone())], &request, slices)?;
+                let (known, name) = (&self.process, &self.name);
                 let from_there = (*position as usize..known.served.1.len()).map(listed);
                 let entries = Vec::from_iter(from_there.take_while(Option::is_some));
                 ensure!(!entries.is_empty(), "{name} answered {request:?} with a gap");
@@ -649,7 +651,7 @@ impl WorkerWatch {
         let sample = *self.process.served.1.get(position).ok_or("promise 1: an entry beyond the slice")?;
         let label = slices.corpus.label_of(sample);
         ensure!(
-            (&entry.key, entry.hash) == (&label.key, label.hash),
+            (&entry.key, entry.hash, entry.size) == (&label.key, label.hash, label.size),
             "promise 1: position {position} of {name}'s slice is not sample {sample}"
         );
         let is_second_try = matches!(request, Request::Locate { .. });

@@ -87,12 +87,11 @@ impl DecodedBlock {
 
 pub enum Piece {
     Whole(Verified),
-    /// It cannot be hashed until all stripes of its sample have come.
+    /// It cannot be judged until all stripes of its sample have come.
     Stripe {
         label: RecordLabel,
         offset: u64,
         bytes: Bytes,
-        /// Only an XOR's stripes are hashed as they come.
         hash: PartHash,
     },
     /// The side information for it is not there.
@@ -106,10 +105,10 @@ impl Piece {
         let label = header.labels[index].clone();
         if header.stripes() > 1 {
             return Self::Stripe {
+                hash: PartHash::of(label.size, header.span(index).start, &bytes),
                 label: label.into(),
                 offset: header.span(index).start,
                 bytes,
-                hash: PartHash::default(),
             };
         }
         Verified::check(label, bytes)

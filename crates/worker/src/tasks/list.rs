@@ -11,7 +11,7 @@ use reshuffle_store::{
 pub struct ListTask {
     pub list: Arc<List>,
     pub cause: ListCause,
-    /// One for each sample of `records`.
+    /// One for each sample of `records`; or none, if those are only to be checked.
     pub positions: Vec<u32>,
     pub records: DescribeTask,
 }
@@ -36,11 +36,12 @@ impl ListTask {
     pub fn run(self, disk: &dyn Disk) -> Listed {
         let Self { list, cause, positions, records } = self;
         let (records, descriptions) = records.run(disk);
-        let entries = list.append(descriptions.iter().flatten().map(entry_of)).map(|pointers| {
-            let mut pointers = pointers.into_iter();
-            let pointers = descriptions.iter().map(|it| it.as_ref().and_then(|_| pointers.next()));
-            positions.into_iter().zip(pointers).collect()
-        });
+        let entries =
+            list.append(descriptions.iter().take(positions.len()).flatten().map(entry_of)).map(|pointers| {
+                let mut pointers = pointers.into_iter();
+                let pointers = descriptions.iter().map(|it| it.as_ref().and_then(|_| pointers.next()));
+                positions.into_iter().zip(pointers).collect()
+            });
         Listed { list, cause, records, entries }
     }
 }

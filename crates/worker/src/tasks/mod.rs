@@ -9,7 +9,7 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
-//! | sync; plan; save the record; write the lease | 1 of each |
+//! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;
@@ -18,6 +18,7 @@ mod plan;
 mod serve;
 mod task;
 mod watchdog;
+mod whole_cache;
 
 pub use self::{
     braid::BraidToDecode,
@@ -33,4 +34,5 @@ pub use self::{
         CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority, Task,
     },
     watchdog::Watchdog,
+    whole_cache::{OpenTask, TurnTask},
 };

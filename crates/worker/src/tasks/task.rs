@@ -2,9 +2,8 @@
 
 use std::{collections::VecDeque, io};
 
-use reshuffle_plan::JobId;
 use reshuffle_store::{
-    Disk, Header, OpenError, ReadErrors, Store,
+    Disk, Header, OpenError,
     tasks::{CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced, WriteTask, Written},
 };
 use reshuffle_wire::local::Lease;
@@ -14,8 +13,9 @@ use super::{
     list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask},
     serve::{ServeTask, Served},
+    whole_cache::{OpenTask, TurnTask},
 };
-use crate::config::WriteLease;
+use crate::{cache::SampleCache, config::WriteLease};
 
 /// See [`DiskPool::width`].
 pub const MOST_WIDTH: usize = 8;
@@ -35,7 +35,8 @@ pub trait DiskPool {
 }
 
 pub enum Task {
-    Open { job: JobId, worker: String, fresh_identity: u64, read_errors: ReadErrors },
+    Open(Box<OpenTask>),
+    Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Decode(DecodeTask),
     Write(WriteTask),
@@ -51,7 +52,8 @@ pub enum Task {
 
 /// How a [`Task`] ended.
 pub enum Done {
-    Open(Box<Result<Store, OpenError>>),
+    Open(Box<Result<SampleCache, OpenError>>),
+    Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Cache(CacheDone),
     List(Listed),
@@ -86,9 +88,8 @@ impl Task {
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
         match self {
-            Self::Open { job, worker, fresh_identity, read_errors } => {
-                Done::Open(Box::new(Store::open_with(read_errors, disk, job, &worker, fresh_identity)))
-            }
+            Self::Open(task) => Done::Open(Box::new(task.run(disk))),
+            Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),

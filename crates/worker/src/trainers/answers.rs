@@ -90,7 +90,7 @@ impl TrainerSessions {
             }
         }
         let listing = self.listings.released()?;
-        let list = Some(listing.list()?.clone());
+        let list = Some(listing.list().clone());
         let mut lookup = Lookup { slice, listing, discards: &mut self.discards, cache };
         let is_fit = match waiter.request {
             Request::Locate { position, .. } | Request::Await { position, .. }
@@ -103,8 +103,8 @@ impl TrainerSessions {
                 return Some(Answer { response: Response::Located(entry), list });
             }
             Request::Await { position, .. } => {
-                let is_listed = lookup.is_listed(position as usize, &mut waiter.phase);
-                return is_listed.then_some(Answer { response: Response::Listed, list });
+                let entry = lookup.listed(position as usize, &mut waiter.phase)?;
+                return Some(Answer { response: Response::Listed(entry), list });
             }
             _ if state.spec.rounds() > 1 => true,
             Request::Reopen { .. } => true,
@@ -117,6 +117,10 @@ impl TrainerSessions {
             }
         };
         if is_fit && let Request::Epoch { rank, .. } = waiter.request {
+            // A rank that begins the epoch anew may have been restarted because of a bad disk.
+            if !self.served_ranks.insert(rank.index) {
+                lookup.listing.recheck();
+            }
             self.barrier.holders.insert(rank.of);
             self.holdings.forget_those_ahead(state);
         }

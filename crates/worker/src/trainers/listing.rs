@@ -8,12 +8,10 @@ use std::{
     io, mem,
     ops::Range,
     sync::{Arc, mpsc::Receiver},
-    time::Duration,
 };
 
 use hashbrown::HashTable;
 use reshuffle_list::List;
-use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{RecordId, SampleId};
 use reshuffle_wire::local::Entry;
 use rustc_hash::FxBuildHasher;
@@ -33,14 +31,11 @@ const POSITIONS_AHEAD: usize = 4096;
 /// A sample that moves or is fetched anew takes a new record. So that a list stays bounded, only as many do as it has
 /// positions, or this many. Trainers then ask the worker where such a sample is.
 const LEAST_SPARE_RECORDS: usize = 65_536;
-const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 pub struct Listing {
     /// In training order.
     samples: Arc<[SampleId]>,
-    new_list: NewList,
-    /// Absent until it has been made.
-    list: Option<Arc<List>>,
+    list: Arc<List>,
     states: Vec<EntryState>,
     is_being_read: Vec<bool>,
     /// The positions that are at least [`EntryState::Current`], by their samples.
@@ -52,13 +47,12 @@ pub struct Listing {
     /// What is left of a pass over all positions.
     sweep: Range<usize>,
     is_sweep_due: bool,
+    /// What is left of a pass that only looks for records that have gone bad.
+    recheck: Range<usize>,
     sweep_reads: usize,
     /// The positions that trainers wait for.
     requested: Vec<usize>,
     is_reading_requested: bool,
-    /// What went wrong with the list's memory at the last attempt.
-    failure: Option<io::Error>,
-    try_again_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,8 +71,10 @@ impl Listing {
         let len = samples.len();
         Self {
             samples,
-            new_list,
-            list: None,
+            list: Arc::new(new_list(len).unwrap_or_else(|error| {
+                warn_of_private_list(&error);
+                List::private(len)
+            })),
             states: vec![EntryState::Absent; len],
             is_being_read: vec![false; len],
             current: HashTable::with_capacity(len),
@@ -87,11 +83,10 @@ impl Listing {
             spare_records: len.max(LEAST_SPARE_RECORDS),
             sweep: 0..0,
             is_sweep_due: false,
+            recheck: 0..0,
             sweep_reads: 0,
             requested: Vec::new(),
             is_reading_requested: false,
-            failure: None,
-            try_again_at: None,
         }
     }
 
@@ -104,8 +99,8 @@ impl Listing {
         are_the_same
     }
 
-    pub fn list(&self) -> Option<&Arc<List>> {
-        self.list.as_ref()
+    pub fn list(&self) -> &Arc<List> {
+        &self.list
     }
 
     /// By position.
@@ -133,31 +128,26 @@ impl Listing {
         self.requested.push(position);
     }
 
-    pub fn problem(&self) -> Option<String> {
-        let cause = self.failure.as_ref()?;
-        Some(format!("cannot list its samples for trainers ({cause}); check its memory and its ulimits"))
+    /// Has all records read again, so that those which have gone bad are found together.
+    pub fn recheck(&mut self) {
+        self.recheck = 0..self.samples.len();
     }
 
     /// Absent if the position is not listed. It has no extents unless trainers may read the sample now.
     pub fn entry(&self, position: usize, cache: &SampleCache) -> Option<Entry> {
         let sample = self.samples[position];
         let extents = cache.store().extents_of(sample).filter(|_| is_servable(sample, cache));
-        self.list()?.with_entry(position, |listed| Entry {
+        self.list.with_entry(position, |listed| Entry {
             key: listed.key.into(),
             hash: *listed.hash,
+            size: listed.extents.iter().map(|&(_, len)| len).sum(),
+            original_size: listed.original_size,
             extents,
         })
     }
 
     /// Takes back the places of samples that have left them. Call it before trainers are answered.
-    pub fn follow_the_store(&mut self, now: Time, cache: &SampleCache) {
-        self.try_again_at.take_if(|at| now >= *at);
-        if self.list.is_none() && self.try_again_at.is_none() {
-            match (self.new_list)(self.samples.len()) {
-                Ok(list) => (self.list, self.failure) = (Some(Arc::new(list)), None),
-                Err(error) => self.fail(now, error),
-            }
-        }
+    pub fn follow_the_store(&mut self, cache: &SampleCache) {
         let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
         self.has_departures_left = departed.len() == DEPARTURES_A_TURN;
         for sample in departed.into_iter().filter_map(RecordId::sample) {
@@ -172,9 +162,6 @@ impl Listing {
     /// Begins the reads that are due. Returns whether it has more to do at once.
     pub fn begin_reads(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) -> bool {
         let mut requested = mem::take(&mut self.requested);
-        if self.list.is_none() || self.try_again_at.is_some() {
-            return false;
-        }
         let mut has_news = self.has_departures_left;
         if !self.is_reading_requested && !requested.is_empty() {
             requested.sort_unstable();
@@ -195,25 +182,36 @@ impl Listing {
             self.update(start..self.sweep.start, ListCause::Sweep, cache, pool);
             has_news = true;
         }
+        if !self.recheck.is_empty() && self.sweep_reads == 0 {
+            let mut records = Default::default();
+            for position in self.recheck.by_ref().take(POSITIONS_A_TURN) {
+                cache.store().describe_in(&mut records, self.samples[position]);
+            }
+            let (list, positions) = (self.list.clone(), Vec::new());
+            pool.submit(Task::List(ListTask { list, cause: ListCause::Sweep, positions, records }));
+            self.sweep_reads += 1;
+        }
         has_news
     }
 
     pub fn has_begun(&self, listed: &Listed) -> bool {
-        self.list() == Some(&listed.list)
+        self.list == listed.list
     }
 
-    pub fn finish_read(&mut self, now: Time, listed: Listed, cache: &mut SampleCache) {
+    pub fn finish_read(&mut self, listed: Listed, cache: &mut SampleCache) {
         match listed.cause {
             ListCause::Sweep => self.sweep_reads -= 1,
             ListCause::Request => self.is_reading_requested = false,
         }
         let are_still_held = cache.finish_describing(listed.records);
-        self.failure = None;
-        let entries = listed.entries.unwrap_or_else(|error| {
-            self.fail(now, error);
-            self.is_being_read.fill(false);
-            Vec::new()
-        });
+        let entries = match listed.entries {
+            Ok(entries) => entries,
+            Err(error) => {
+                warn_of_private_list(&error);
+                *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
+                return self.sweep();
+            }
+        };
         for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
             let (at, sample) = (position as usize, self.samples[position as usize]);
             self.is_being_read[at] = false;
@@ -253,19 +251,14 @@ impl Listing {
                 has_news = true;
             }
         }
-        if let Some(list) = self.list.clone().filter(|_| !positions.is_empty()) {
+        if !positions.is_empty() {
             match cause {
                 ListCause::Sweep => self.sweep_reads += 1,
                 ListCause::Request => self.is_reading_requested = true,
             }
-            pool.submit(Task::List(ListTask { list, cause, positions, records }));
+            pool.submit(Task::List(ListTask { list: self.list.clone(), cause, positions, records }));
         }
         has_news
-    }
-
-    fn fail(&mut self, now: Time, error: io::Error) {
-        (self.failure, self.try_again_at, self.is_sweep_due) =
-            (Some(error), Some(now + TRY_AGAIN_AFTER), true);
     }
 
     fn take_current(&mut self, sample: SampleId) -> Option<u32> {
@@ -275,10 +268,12 @@ impl Listing {
 
     fn set_state(&mut self, position: usize, state: EntryState) {
         self.states[position] = state;
-        if let Some(list) = &self.list {
-            list.set_readable(position, state == EntryState::Readable);
-        }
+        self.list.set_readable(position, state == EntryState::Readable);
     }
+}
+
+fn warn_of_private_list(error: &io::Error) {
+    tracing::warn!(%error, "cannot share the slice's list, so trainers must ask for each sample; check memory and ulimits");
 }
 
 fn hash_of(sample: SampleId) -> u64 {

@@ -72,15 +72,14 @@ impl Lookup<'_> {
         unlisted.take(AHEAD_SAMPLES).any(|(&sample, _)| !self.is_held(sample))
     }
 
-    /// Whether the position is in the list, and its sample readable unless it was discarded. If not, the trainer has to
-    /// wait on.
-    pub fn is_listed(&mut self, position: usize, phase: &mut LookupPhase) -> bool {
+    /// The entry at this position, once its sample is readable or has been discarded. Absent if the trainer has to wait on.
+    pub fn listed(&mut self, position: usize, phase: &mut LookupPhase) -> Option<Entry> {
         let (sample, plan) = (self.slice[position], self.cache.plan());
         let is_discarded = !plan.is_pinned(sample) && !plan.is_on_its_way(sample);
         if self.is_readable(position)
             || (is_discarded && self.listing.states()[position] != EntryState::Absent)
         {
-            return true;
+            return self.listing.entry(position, self.cache);
         }
         if *phase == LookupPhase::New && !self.is_held(sample) && !self.cache.plan().is_on_its_way(sample) {
             if self.discards.contains(position) {
@@ -90,7 +89,7 @@ impl Lookup<'_> {
             *phase = LookupPhase::Fetching;
         }
         self.make_fit(position);
-        false
+        None
     }
 
     /// A good copy of the sample that the trainer could not read. Absent if the trainer has to wait on.

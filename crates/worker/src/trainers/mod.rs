@@ -30,7 +30,12 @@ mod rounds;
 mod slice_listings;
 mod validation;
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
@@ -69,6 +74,8 @@ pub struct TrainerSessions {
     listings: SliceListings,
     /// The positions that have yet to be pinned since a trainer last asked for the whole slice.
     to_pin: Range<usize>,
+    /// The local ranks that have been handed the released slice.
+    served_ranks: BTreeSet<u16>,
     pub discards: Discards,
     read_wait: ReadWait,
     rounds: Rounds,
@@ -135,6 +142,7 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
+            served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             rounds: Rounds::default(),
@@ -207,7 +215,7 @@ impl TrainerSessions {
     }
 
     pub fn problem(&self) -> Option<String> {
-        self.lease_file.problem().or_else(|| self.listings.problem())
+        self.lease_file.problem()
     }
 
     /// What all local ranks have asked for. The master hears of it only once their lease is revoked.
@@ -288,7 +296,7 @@ impl TrainerSessions {
         if let Some(slice) = state.arriving_slice() {
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
         }
-        self.listings.follow(now, state, cache);
+        self.listings.follow(state, cache);
         if state.is_in_effect() {
             self.update_slice_use(state, cache);
         } else if self.slice_use == SliceUse::GivenUp {
@@ -381,6 +389,7 @@ impl TrainerSessions {
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.listings.forget_released();
+            self.served_ranks.clear();
             self.barrier.holders.clear();
             self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {

@@ -3,8 +3,6 @@
 
 use std::mem;
 
-use reshuffle_node::Time;
-
 use super::listing::Listing;
 use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::DiskPool};
 
@@ -33,12 +31,8 @@ impl SliceListings {
         self.released.iter_mut().chain(&mut self.coming)
     }
 
-    pub fn problem(&self) -> Option<String> {
-        self.released.as_ref()?.problem()
-    }
-
     /// Turns to the slices that `state` has. Call it before trainers are answered.
-    pub fn follow(&mut self, now: Time, state: &EpochState, cache: &mut SampleCache) {
+    pub fn follow(&mut self, state: &EpochState, cache: &mut SampleCache) {
         if let Some(samples) = state.released_samples()
             && !self.released.as_mut().is_some_and(|listing| listing.adopt(samples))
         {
@@ -53,7 +47,7 @@ impl SliceListings {
         if let Some(samples) = coming.filter(|_| has_arrived && is_news) {
             self.coming.get_or_insert_with(|| Listing::new(samples.clone(), self.new_list, cache)).sweep();
         }
-        self.iter_mut().for_each(|listing| listing.follow_the_store(now, cache));
+        self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
     }
 
     /// As [`Listing::begin_reads`].

@@ -82,7 +82,7 @@ impl ValidationSessions {
         self.listings.retain_mut(|(members, listing)| {
             parts.iter().any(|part| part.members == *members && listing.adopt(&part.samples))
         });
-        self.listings().for_each(|listing| listing.follow_the_store(now, cache));
+        self.listings().for_each(|listing| listing.follow_the_store(cache));
         let mut waiters = mem::take(&mut self.waiters);
         waiters.retain(|&link, waiter| {
             self.answer(now, waiter, parts, state, cache).map(|it| it.send(link, out)).is_none()
@@ -107,9 +107,10 @@ impl ValidationSessions {
     pub fn reassure(&mut self, now: Time, waiting_for: impl Fn() -> String, out: &mut Outbox) {
         for (&link, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| now >= waiter.reassure_at) {
             waiter.reassure_at = now + REASSURE_EVERY;
-            let problem = self.listings.iter().find_map(|(_, listing)| listing.problem());
-            let waiting_for = problem.map_or_else(&waiting_for, |it| format!("{}, which {it}", self.name));
-            out.send(link, &Response::Waiting(Progress { waiting_for, ..Progress::default() }));
+            out.send(
+                link,
+                &Response::Waiting(Progress { waiting_for: waiting_for(), ..Progress::default() }),
+            );
         }
     }
 
@@ -135,12 +136,11 @@ impl ValidationSessions {
             return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
         };
         if !self.listings.iter().any(|(of, _)| of == members) {
-            let mut listing = Listing::new(part.samples.clone(), self.new_list, cache);
-            listing.follow_the_store(now, cache);
+            let listing = Listing::new(part.samples.clone(), self.new_list, cache);
             self.listings.push((members.clone(), listing));
         }
         let (_, listing) = self.listings.iter_mut().find(|(of, _)| of == members)?;
-        let list = Some(listing.list()?.clone());
+        let list = Some(listing.list().clone());
         let discards = &mut Discards::restored(SavedDiscards::default());
         let mut lookup = Lookup { slice: &part.samples, listing, discards, cache };
         waiter.lookup.take_if(|(begun_in, _)| begun_in != members);
