@@ -2,17 +2,15 @@
 
 use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_samples::Corpus;
+use reshuffle_wire::repair::ParityTask;
 
-use super::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    transport::FetchId,
-};
+use super::{batch::Batch, encode::Encoder, planner::PlanTask, transport::FetchId};
 
 pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
     Fingerprint(Box<FingerprintTask>),
+    Parity(Box<ParityTask>),
 }
 
 impl Task {
@@ -22,6 +20,7 @@ impl Task {
             Self::Plan(task) => task.run(),
             Self::Encode(batch) => encoder.advance(batch),
             Self::Fingerprint(task) => task.run(encoder.corpus()),
+            Self::Parity(task) => task.run(),
         }
     }
 }

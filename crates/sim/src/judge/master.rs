@@ -201,8 +201,12 @@ impl MasterWatch {
             ));
         };
         let release = (release, proposal.payload.is_early);
+        // With rounds a release is early even if all have acknowledged, since that is only of the first round.
+        let is_it = |due: &(Release, bool)| {
+            *due == release || due.0 == release.0 && proposal.payload.spec.rounds() > 1
+        };
         ensure!(
-            self.due.get(&master).is_some_and(|due| due.contains(&release)),
+            self.due.get(&master).is_some_and(|due| due.iter().any(is_it)),
             "barrier: not every member has asked for {release:?}, and acknowledged its slice or asked to start early"
         );
         ensure!(
