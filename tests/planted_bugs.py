@@ -301,9 +301,9 @@ BUGS = {
     ],
     "forget the key of a sample that was discarded": [
         (
-            "worker/src/trainers/listing.rs",
-            "entry.extents.is_some() || is_discarded)",
-            "entry.extents.is_some() && !is_discarded)",
+            "list/src/writer.rs",
+            "self.publish(position, self.pointer(position).with_readable(is_readable));",
+            "self.publish(position, Pointer((self.pointer(position).0 | 1) * is_readable as u64));",
         ),
     ],
     "resend what was acknowledged": [

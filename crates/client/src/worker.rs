@@ -8,13 +8,7 @@ use std::{
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, ValidationRequest};
 
-use crate::{
-    error::ClientError,
-    exchange::{Answer, Exchange},
-    holdings,
-    slice::Slice,
-    wait::OnWait,
-};
+use crate::{error::ClientError, exchange::Exchange, holdings, slice::Slice, wait::OnWait};
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -68,7 +62,7 @@ impl Worker {
     pub fn identify(&self, timeout: Option<Duration>, on_wait: OnWait) -> Result<Identity, ClientError> {
         let mut exchange = Exchange::new(&self.socket, "the worker".into(), timeout, on_wait);
         match exchange.ask(&Request::Identify)? {
-            Answer::Other(Response::Identity { name, job }) => Ok(Identity { name, job }),
+            Response::Identity { name, job } => Ok(Identity { name, job }),
             _ => Err(exchange.protocol_error()),
         }
     }

@@ -1,8 +1,9 @@
 //! What a node is to whatever runs it.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_list::List;
 use reshuffle_multicast::datagram::{ReceiverId, UnsealedBurst};
 use reshuffle_wire::{
     access::Role,
@@ -73,6 +74,11 @@ pub enum Action {
         head: Bytes,
         tail: Pieces,
     },
+    /// Hands the trainer on this link a descriptor of the list, no later than the next message.
+    Attach {
+        link: LinkId,
+        list: Arc<List>,
+    },
     /// Nothing more is received from the link. What was sent before still goes out if it can.
     Close(LinkId),
     Exit(Exit),
@@ -85,16 +91,17 @@ pub enum Action {
     /// [`Listening`](reshuffle_wire::peer::Listening), and another whenever the node's address has changed.
     Listen(LinkId),
     /// Opens the node's multicast sockets, in place of any before. The link's first message is a
-    /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and each later one is a datagram.
+    /// [`SocketReport`](reshuffle_wire::multicast::SocketReport), and at a worker each later one is a datagram.
     OpenMulticast {
         link: LinkId,
         socket: MulticastSocket,
     },
-    /// Datagrams to be sealed and sent. Any may be lost, repeated or late.
+    /// Datagrams to be sealed and sent to their groups. Any may be lost, repeated or late. The link answers with
+    /// [`Sent`](reshuffle_wire::multicast::SocketReport::Sent), for batches in any order.
     Multicast {
         link: LinkId,
-        group: Ipv4Addr,
-        burst: UnsealedBurst,
+        batch: u64,
+        bursts: Vec<(Ipv4Addr, UnsealedBurst)>,
     },
 }
 

@@ -5,10 +5,12 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fmt,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
+use reshuffle_list::List;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     control::ToMaster,
@@ -317,6 +319,7 @@ impl World {
             match action {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
+                Action::Attach { link, list } => self.attach(host, link, list),
                 Action::Follow(_) | Action::TrySmallPackets => {}
                 Action::Listen(link) => {
                     let body = message::encode(&Listening(Ok(host.to_string()))).slice(LENGTH_BYTES..);
@@ -324,7 +327,7 @@ impl World {
                     self.wake(host, self.now);
                 }
                 Action::OpenMulticast { link, socket } => self.open_multicast(host, link, socket),
-                Action::Multicast { group, burst, .. } => self.multicast(host, group, &burst)?,
+                Action::Multicast { batch, bursts, .. } => self.multicast(host, batch, &bursts)?,
                 Action::Close(link) => {
                     self.processes.entry(host).and_modify(|it| _ = it.socket.take_if(|it| it.link == link));
                     if let Some(&end) = self.processes[&host].ends.get(&link) {
@@ -375,6 +378,16 @@ impl World {
             self.transmit(end.other(), Packet::Message(body));
         }
         Ok(())
+    }
+
+    fn attach(&mut self, host: Host, link: LinkId, list: Arc<List>) {
+        let (Some(&end), Host::Worker(worker)) = (self.processes[&host].ends.get(&link), host) else {
+            return;
+        };
+        if let Some(trainers_link) = *self.network.link(end.other()) {
+            self.folders[worker].attachments.put(end.peer, trainers_link, list.clone());
+        }
+        self.judge.attached(worker, list);
     }
 
     /// The process no longer has this end open.
