@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Does a model learn as well from ring shuffles as from independent ones?
+"""Does a model learn as well from the shuffles of `ring` and `grid` as from independent ones?
 
 Trains a small network on scikit-learn's handwritten digits, sorted by class, with synchronous SGD
 over 48 simulated workers. Batch norm is per worker, as in PyTorch's DDP, and a worker's slice is two
@@ -22,14 +22,14 @@ from torch.nn import functional
 
 WORKERS, BATCH, STEPS, EPOCHS = 48, 8, 2, 100
 SAMPLES = WORKERS * BATCH * STEPS
-SHUFFLES = ["independent", "ring", "never, dealt at random", "never, dealt by class"]
+SHUFFLES = ["independent", "ring", "grid", "grid, 2 rounds", "never, dealt at random", "never, dealt by class"]
 ROOT = Path(__file__).resolve().parent.parent
 
 
-def planned(scheme: str, seed: int) -> np.ndarray:
+def planned(scheme: str, seed: int, readers: int = 0, rounds: int = 1) -> np.ndarray:
     """Sample ids by epoch, worker and place in the slice."""
     command = ["cargo", "run", "-q", "--release", "-p", "reshuffle-plan", "--example", "slices", "--"]
-    command += map(str, [scheme, WORKERS, SAMPLES, EPOCHS, seed])
+    command += map(str, [scheme, WORKERS, SAMPLES, EPOCHS, seed, readers, rounds])
     lines = subprocess.check_output(command, cwd=ROOT).splitlines()
     return np.array([json.loads(line) for line in lines]).reshape(EPOCHS, WORKERS, -1)
 
@@ -39,7 +39,8 @@ def schedules(seed: int) -> list[np.ndarray]:
     independent, rng = planned("uncoded", seed), np.random.default_rng(seed)
     kept = [independent[0], np.arange(SAMPLES).reshape(WORKERS, -1)]
     reordered = [rng.permuted(np.tile(slices, (EPOCHS, 1, 1)), axis=2) for slices in kept]
-    return [independent, planned("ring", seed), *reordered]
+    grids = [planned("grid", seed, WORKERS, rounds) for rounds in (1, 2)]
+    return [independent, planned("ring", seed), *grids, *reordered]
 
 
 class WorkerBatchNorm(torch.nn.BatchNorm1d):

@@ -194,7 +194,7 @@ impl Corpus for FileCorpus {
     }
 
     fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
-        let (file, range) = self.find(sample)?;
+        let (_, FileSample { file, range, .. }) = self.find(sample)?;
         Ok(self
             .files
             .staged_file(&file.path)

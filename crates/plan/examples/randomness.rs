@@ -1,6 +1,7 @@
-//! How well the ring shuffle mixes, beside the independent one and two poor ones.
+//! How well the ring shuffle mixes, or with readers the grid, beside the independent one and two poor ones.
 //!
 //!     cargo run --release -p reshuffle-plan --example randomness -- [WORKERS] [SAMPLES] [SIGMA] [SPARE] [EPOCHS]
+//!         [READERS] [ROUNDS]
 //!
 //! Every figure is how often something happens over how often it would under independent uniform
 //! shuffles, so 1 is ideal. docs/randomness.md explains them. `cargo test` runs a smaller job.
@@ -8,7 +9,7 @@
 mod common;
 
 use common::argument;
-use reshuffle_plan::{JobSpec, Membership, RandomKey, SampleId, SchemeKind, scheme, slice};
+use reshuffle_plan::{JobSpec, Membership, RandomKey, SampleId, SchemeKind, layout};
 
 const LAGS: usize = 16;
 const BATCH: usize = 32;
@@ -139,9 +140,8 @@ fn statistics(slices: &[Partition]) -> Vec<[f64; STATISTICS.len()]> {
 
 fn planned(spec: &JobSpec, workers: u32, epochs: u64) -> Vec<Partition> {
     let members = Membership::numbered(workers as usize).expect("a sensible number of workers");
-    let mut scheme = scheme(spec, &members);
-    let mut slices =
-        |epoch| (0..workers).map(|worker| slice(&mut *scheme, spec, &members, epoch, worker)).collect();
+    let mut layout = layout(spec, &members);
+    let mut slices = |epoch| (0..workers).map(|worker| layout.slice(epoch, worker)).collect();
     (0..epochs).map(|epoch| Partition::new(slices(epoch))).collect()
 }
 
@@ -166,15 +166,21 @@ fn main() {
     let (workers, samples) = (argument(1, 240), argument(2, 57_600));
     let (sigma, spare, epochs) = (argument(3, 0.0), argument(4, 2.0), argument(5, 400));
     let spec = |scheme| JobSpec { spare, ..common::spec(scheme, samples, sigma) };
-    let ring = statistics(&planned(&spec(SchemeKind::Ring), workers, epochs));
+    let (readers, rounds) = (argument(6, 0), argument(7, 1));
+    let scheme = if readers > 0 { SchemeKind::Grid } else { SchemeKind::Ring };
+    let coded = statistics(&planned(&common::with_readers(spec(scheme), readers, rounds), workers, epochs));
     let independent = statistics(&planned(&spec(SchemeKind::Uncoded), workers, epochs));
 
-    println!("| ring / independent | {} |\n|{}", STATISTICS.join(" | "), "---|".repeat(1 + STATISTICS.len()));
-    for (lag, (ring, independent)) in (1..).zip(ring.iter().zip(&independent)) {
-        let cells: Vec<_> = ring.iter().zip(independent).map(|(a, b)| format!("{a:.3} / {b:.3}")).collect();
+    println!(
+        "| {scheme} / independent | {} |\n|{}",
+        STATISTICS.join(" | "),
+        "---|".repeat(1 + STATISTICS.len())
+    );
+    for (lag, (coded, independent)) in (1..).zip(coded.iter().zip(&independent)) {
+        let cells: Vec<_> = coded.iter().zip(independent).map(|(a, b)| format!("{a:.3} / {b:.3}")).collect();
         println!("| lag {lag} | {} |", cells.join(" | "));
     }
-    for (name, lags) in [("ring", &ring), ("independent", &independent)] {
+    for (name, lags) in [(scheme.name(), &coded), ("independent", &independent)] {
         let range = |index: usize| {
             let ratios = || lags.iter().map(|ratios| ratios[index]);
             format!("{:.3}-{:.3}", ratios().fold(f64::MAX, f64::min), ratios().fold(0.0, f64::max))
@@ -221,6 +227,18 @@ mod tests {
     #[test]
     fn the_ring_shuffle_passes_beside_the_independent_one() {
         both_shuffles_pass(WORKERS, SAMPLES, 0.0, EPOCHS);
+    }
+
+    #[test]
+    fn the_grid_passes_but_for_neighbours_by_size() {
+        for scheme in SchemeKind::WITH_READERS {
+            let spec = common::with_readers(common::spec(scheme, SAMPLES, 1.0), 2 * WORKERS, 1);
+            let failures = failures(&statistics(&planned(&spec, WORKERS, EPOCHS)));
+            assert!(
+                failures.iter().all(|&name| name == "by size" && scheme == SchemeKind::Grid),
+                "{failures:?}"
+            );
+        }
     }
 
     #[test]

@@ -16,8 +16,7 @@ pub trait Corpus: Send + Sync {
 
     /// A sample's label and a reader of its bytes, for which a corpus may need only one look-up.
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
-        let label = self.label(sample)?;
-        Ok((label.clone(), Box::new(ByLabel { corpus: self, label })))
+        open_by_label(self, sample)
     }
 
     /// Reports that a sample failed its hash. Returns the error, which names the file or object.
@@ -49,6 +48,15 @@ pub trait SampleReader {
 
     /// Starts to bring these bytes from the disk, and does not wait for them.
     fn prefetch(&self, _bytes: Range<u64>) {}
+}
+
+/// [`Corpus::open`] for a corpus that has no quicker way.
+pub fn open_by_label<C: Corpus + ?Sized>(
+    corpus: &C,
+    sample: SampleId,
+) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+    let label = corpus.label(sample)?;
+    Ok((label.clone(), Box::new(ByLabel { corpus, label })))
 }
 
 struct ByLabel<'a, C: ?Sized> {

@@ -5,6 +5,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, RwLock,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, Receiver, RecvTimeoutError},
     },
     thread,
@@ -15,11 +16,17 @@ use anyhow::Result;
 use reshuffle_corpus::{Joined, Manifest, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId};
 use reshuffle_program::job_corpus::JobManifests;
-use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus};
+use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-pub struct ChangingCorpus(RwLock<Arc<State>>);
+pub struct ChangingCorpus {
+    /// The one that the job began with. Until it `has_changed`, reads take no lock.
+    first: Arc<dyn Corpus>,
+    first_samples: u64,
+    has_changed: AtomicBool,
+    state: RwLock<Arc<State>>,
+}
 
 #[derive(Clone)]
 struct State {
@@ -44,63 +51,88 @@ impl ChangingCorpus {
     ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, u64)) {
         let samples = manifest.sizes().all_samples();
         let state = State { corpus: first.clone(), samples, problem: None, erased: Vec::new() };
-        let (shared, (tell, goals)) = (Arc::new(Self(RwLock::new(state.into()))), mpsc::channel());
+        let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
+        let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let manifests = JobManifests::new(manifest);
-        let follower = Follower { shared: shared.clone(), first, manifests, staging_root, open: Vec::new() };
+        let follower = Follower { shared: shared.clone(), manifests, staging_root, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
+        let corpus = shared.clone();
         let on_goal = move |spec: &JobSpec, serial| {
-            if spec.grid.is_some() {
+            if spec.has_changed_corpus() || corpus.has_changed.load(Ordering::Acquire) {
+                corpus.has_changed.store(true, Ordering::Release);
                 _ = tell.send((spec.clone(), serial));
             }
         };
         (shared, on_goal)
     }
 
+    /// Fails unless the sample can be read now.
+    fn check(&self, sample: SampleId) -> Result<(), ReadError> {
+        let Some(state) = self.has_changed.load(Ordering::Acquire).then(|| self.state()) else {
+            return Ok(());
+        };
+        let (recovery, line) = match &state.problem {
+            _ if state.erased.binary_search(&sample).is_ok() => {
+                (Recovery::Retry, "a trainer reads a sample that was dropped; ask for the next epoch")
+            }
+            _ if sample < state.samples => return Ok(()),
+            Some(problem) => (Recovery::Operator, problem.as_str()),
+            None => (Recovery::Retry, "a source that was added is being indexed; wait for that"),
+        };
+        Err(ReadError::new(recovery, line))
+    }
+
+    fn with_the_corpus<T>(&self, work: impl FnOnce(&dyn Corpus) -> T) -> T {
+        if self.has_changed.load(Ordering::Acquire) {
+            work(&*self.state().corpus)
+        } else {
+            work(&*self.first)
+        }
+    }
+
     fn state(&self) -> Arc<State> {
-        self.0.read().expect("no holder panics").clone()
+        self.state.read().expect("no holder panics").clone()
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) {
-        change(Arc::make_mut(&mut self.0.write().expect("no holder panics")));
+        change(Arc::make_mut(&mut self.state.write().expect("no holder panics")));
     }
 }
 
 impl Corpus for ChangingCorpus {
     fn digest(&self) -> [u8; 32] {
-        self.state().corpus.digest()
+        self.first.digest()
     }
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
-        let state = self.state();
-        match &state.problem {
-            _ if state.erased.binary_search(&sample).is_ok() => Err(ReadError::new(
-                Recovery::Retry,
-                "a trainer reads a sample that was dropped; ask for the next epoch",
-            )),
-            _ if sample < state.samples => state.corpus.label(sample),
-            Some(problem) => Err(ReadError::new(Recovery::Operator, problem)),
-            None => Err(ReadError::new(
-                Recovery::Retry,
-                "a source that was added is being indexed; wait for that",
-            )),
-        }
+        self.check(sample)?;
+        self.with_the_corpus(|corpus| corpus.label(sample))
+    }
+
+    fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+        self.check(sample)?;
+        if sample < self.first_samples { self.first.open(sample) } else { open_by_label(self, sample) }
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        self.state().corpus.read_at(label, offset, into)
+        self.with_the_corpus(|corpus| corpus.read_at(label, offset, into))
     }
 
     fn changed(&self, label: &Label) -> ReadError {
-        self.state().corpus.changed(label)
+        self.check(label.sample).err().unwrap_or_else(|| self.with_the_corpus(|corpus| corpus.changed(label)))
     }
 
     fn useful_concurrency(&self) -> usize {
-        self.state().corpus.useful_concurrency()
+        self.first.useful_concurrency()
+    }
+
+    fn is_on_disk(&self) -> bool {
+        self.with_the_corpus(|corpus| corpus.is_on_disk())
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        self.state().corpus.remote().is_some().then_some(self)
+        self.with_the_corpus(|corpus| corpus.remote().is_some()).then_some(self)
     }
 }
 
@@ -120,7 +152,6 @@ impl RemoteCorpus for ChangingCorpus {
 
 struct Follower {
     shared: Arc<ChangingCorpus>,
-    first: Arc<dyn Corpus>,
     manifests: JobManifests,
     staging_root: Option<PathBuf>,
     /// The names and digests of the added sources that are open.
@@ -155,7 +186,7 @@ impl Follower {
             return Ok(());
         }
         let mut members =
-            vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.first.clone() }];
+            vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.shared.first.clone() }];
         for source in added {
             let (manifest, staging) = (&source.manifest, source.staging_path(self.staging_root.clone()));
             let corpus = reshuffle_corpus::open(&source.corpus.location, manifest.clone(), &staging)?;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use reshuffle_plan::{Label, SampleId, SizeProfile};
-use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
 
 use crate::{
     CorpusError,
@@ -20,6 +20,15 @@ pub struct Member {
     pub name: Option<String>,
     pub sizes: SizeProfile,
     pub corpus: Arc<dyn Corpus>,
+}
+
+impl Member {
+    fn relabelled(&self, sample: SampleId, own: Label) -> Label {
+        match &self.name {
+            Some(name) => Label { sample, key: key_under(name, &own.key), ..own },
+            None => Label { sample, ..own },
+        }
+    }
 }
 
 impl Joined {
@@ -48,12 +57,14 @@ impl Corpus for Joined {
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         let (member, own_id) = self.locate(sample)?;
-        let Member { name, corpus, .. } = &self.members[member];
-        let mut label = Label { sample, ..corpus.label(own_id)? };
-        if let Some(name) = name {
-            label.key = key_under(name, &label.key);
-        }
-        Ok(label)
+        let member = &self.members[member];
+        Ok(member.relabelled(sample, member.corpus.label(own_id)?))
+    }
+
+    fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+        let (member, own_id) = self.locate(sample)?;
+        let member = &self.members[member];
+        member.corpus.open(own_id).map(|(label, reader)| (member.relabelled(sample, label), reader))
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
@@ -72,6 +83,10 @@ impl Corpus for Joined {
 
     fn useful_concurrency(&self) -> usize {
         self.members.iter().map(|member| member.corpus.useful_concurrency()).max().unwrap_or(1)
+    }
+
+    fn is_on_disk(&self) -> bool {
+        self.members.iter().all(|member| member.corpus.is_on_disk())
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {

@@ -1,6 +1,6 @@
 //! Jobs for the examples to measure.
 
-use reshuffle_plan::{JobSpec, RandomKey, SchemeKind, SizeProfile};
+use reshuffle_plan::{JobSpec, RandomKey, SchemeKind, SizeProfile, grid::GridSpec};
 
 /// Spare 2, and log-normal sizes with a mean of 16 KB.
 pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
@@ -15,6 +15,12 @@ pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
     sizes.sort_unstable();
     let size = |sample: u64| sizes[(sample * u64::from(draws) / u64::from(samples)) as usize];
     JobSpec::of_sizes(scheme, 2.0, SizeProfile::of(samples.into(), size))
+}
+
+/// The same job with so many readers and rounds. It stays as it is with 0 readers.
+#[allow(dead_code, reason = "not every example has readers")]
+pub fn with_readers(spec: JobSpec, readers: u32, rounds: u32) -> JobSpec {
+    JobSpec { grid: (readers > 0).then(|| GridSpec { rounds, ..GridSpec::new(readers, spec.seed) }), ..spec }
 }
 
 /// The `position`-th argument of the command line, counting from 1.

@@ -30,7 +30,7 @@ type Settings = Result<JobSpec, String>;
 enum State {
     Idle,
     Indexing { began: Instant, outcome: Receiver<Result<Settings, CorpusError>> },
-    Done(Settings),
+    Done(Box<Settings>),
     Failed { began: Instant, retry_at: Instant },
 }
 
@@ -47,7 +47,7 @@ impl Indexer {
             return needed_since.map_or(Ok(None), |_| Err("a master needs --corpus to found a job".into()));
         };
         match &self.state {
-            State::Done(settings) => return settings.clone().map(Some),
+            State::Done(settings) => return (**settings).clone().map(Some),
             State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
                 if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
                     return Err(error.to_string());
@@ -79,7 +79,7 @@ impl Indexer {
     fn after(&mut self, began: Instant, outcome: Result<Settings, CorpusError>) -> State {
         let logged = self.error.take().map(|error| error.to_string());
         let error = match outcome {
-            Ok(settings) => return State::Done(settings),
+            Ok(settings) => return State::Done(settings.into()),
             Err(error) => self.error.insert(error),
         };
         if logged != Some(error.to_string()) {
