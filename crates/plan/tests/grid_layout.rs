@@ -84,8 +84,14 @@ impl Job {
 
 fn receive(plan: &mut DiskPlan, block: &Broadcast) {
     let cast = Cast(std::array::from_fn(|at| block.samples.get(at).copied()));
-    let awaited = || block.samples.iter().flat_map(|&sample| plan.awaited_with(sample));
-    let can_make = |&(want, uses): &(RecordId, &[RecordId])| {
+    let awaited = || {
+        block
+            .samples
+            .iter()
+            .flat_map(|&sample| plan.awaited_with(sample))
+            .map(|(want, uses)| (want, Vec::from_iter(uses)))
+    };
+    let can_make = |&(want, ref uses): &(RecordId, Vec<RecordId>)| {
         let held = uses.iter().filter(|&&it| plan.holds(it)).filter_map(|&it| cast.mask_of(it));
         let terms = Vec::from_iter(block.packets.iter().copied().chain(held));
         cast.mask_of(want).and_then(|mask| solve(&terms, mask)).is_some()

@@ -5,14 +5,16 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::{
+    arrivals::Arrivals,
     budget::Budget,
     cohorts::{Cohort, Cohorts, Departure},
-    entry::{Entry, Place, ValidationTotals},
-    record_map::RecordMap,
+    entry::{Entry, Place},
+    record_map::{RecordMap, Row},
     share::Share,
+    totals::Totals,
     victim::{Claim, Class, Victims},
 };
-use crate::{Arrival, Holding, RecordId, SampleId, SizeProfile, Stream};
+use crate::{Holding, RecordId, SampleId, SizeProfile, Stream};
 
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
@@ -24,18 +26,13 @@ pub struct DiskPlan {
     pub(super) has_rounds: bool,
     pub(super) entries: RecordMap<Entry>,
     pub(super) cohorts: Cohorts,
-    /// In stream order, each with the number of its wants that are still to come.
-    pub(super) arrivals: Vec<(Arrival, u32)>,
+    pub(super) arrivals: Arrivals,
+    pub(super) totals: Totals,
     /// Samples still expected from the stream.
     pub(super) awaited: u32,
-    pub(super) slice_missing: u32,
-    pub(super) slice_samples: u32,
     /// No longer of use, but to be freed only once what they yielded is durable.
     pub(super) spent: Vec<RecordId>,
-    /// Samples of the readable slice that the coming layout has no place for.
-    pub(super) outgoing_samples: u32,
-    pub(super) pinned_samples: u32,
-    /// Those of them that trainers have discarded, the first to go first.
+    /// Pinned samples that trainers have discarded, the first to go first.
     pub(super) kept_discards: VecDeque<RecordId>,
     /// See [`Self::pin_slice_as_it_comes`].
     pins_slice: bool,
@@ -43,9 +40,6 @@ pub struct DiskPlan {
     pub(super) budget: Budget,
     /// See [`Self::set_capacity`].
     pub(super) capacity_bytes: u64,
-    pub(super) used_bytes: u64,
-    /// The part of that which [is idle](Entry::idle_bytes).
-    pub(super) idle_bytes: u64,
     /// The most that the coming slice and all that is owed can weigh together.
     pub(super) exchange_bytes: u64,
     /// For samples that are owed to several workers: how many receipts are to come before the last.
@@ -58,10 +52,6 @@ pub struct DiskPlan {
     pub(super) kept_room_bytes: u64,
     /// A lower bound too, if samples of the readable slice were lost before their size was known.
     pub(super) outgoing_bytes: u64,
-    pub(super) pinned_bytes: u64,
-    /// A lower bound on the coming slice, which becomes exact as its samples arrive.
-    pub(super) incoming_bytes: u64,
-    pub(super) validation: ValidationTotals,
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
     pub(super) victims: [Option<Victims>; 2],
@@ -87,11 +77,11 @@ impl DiskPlan {
             share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
         let samples = placed.chain(held.iter().map(|it| it.0)).collect();
         let mut entries = RecordMap::new(samples, |record| Entry::new(sizes.bounds(record).0, Place::None));
-        for &holding in &share.holdings {
+        for holding in share.holdings {
             let entry = &mut entries[holding.record];
-            entry.place = holding
-                .due
-                .map_or(Place::Lasting, |due| if due == 0 { Place::Slice } else { Place::DueIn(due) });
+            entry.place = holding.due.map_or(Place::Lasting, |due| {
+                if due == 0 { Place::Slice } else { Place::DueIn(due.try_into().unwrap_or(u16::MAX)) }
+            });
             (entry.offered, entry.departure) = (
                 !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest),
                 Some(Departure::after(holding)),
@@ -102,7 +92,7 @@ impl DiskPlan {
             (entry.place, entry.departure) =
                 (Place::Validation, Some(Departure::after(Holding { record, due: None })));
         }
-        for &last_use in &share.last_uses {
+        for last_use in share.last_uses {
             if let Some(departure) = entries.get_mut(last_use.record).and_then(|it| it.departure.as_mut()) {
                 *departure = Departure::at(last_use);
             }
@@ -111,14 +101,15 @@ impl DiskPlan {
             let entry = &mut entries[record];
             (entry.size, entry.held, entry.departure) = (size, true, None);
         }
+        let mut pinned = Vec::from_iter(pinned);
+        pinned.sort_unstable();
         for record in pinned {
             if let Some(entry) = entries.get_mut(record.into()) {
                 entry.pinned = entry.held;
             }
         }
 
-        let slice = || entries.values().filter(|entry| entry.place == Place::Slice);
-        let pinned_bytes = entries.values().filter(|entry| entry.pinned).map(|entry| entry.size).sum();
+        let totals = Totals::of(entries.values());
         let has_xors = entries.iter().any(|(record, _)| record.is_xor());
         let mut plan = Self {
             sizes: sizes.clone(),
@@ -129,28 +120,20 @@ impl DiskPlan {
             cohorts: Cohorts::of(
                 entries.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
             ),
-            arrivals: Vec::new(),
+            arrivals: Arrivals::default(),
             awaited: 0,
-            slice_missing: slice().filter(|entry| !entry.held).count() as u32,
-            slice_samples: slice().count() as u32,
             spent: Vec::new(),
-            outgoing_samples: entries.values().filter(|entry| entry.is_outgoing()).count() as u32,
-            pinned_samples: entries.values().filter(|entry| entry.pinned).count() as u32,
             kept_discards: VecDeque::new(),
             pins_slice: false,
             budget,
             capacity_bytes: u64::MAX,
-            used_bytes: entries.values().filter(|entry| entry.held).map(|entry| entry.size).sum(),
-            idle_bytes: 0,
             exchange_bytes: 0,
             earlier_receipts: FxHashMap::default(),
             exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
             lasting_kept_bytes: 0,
             kept_room_bytes: 0,
-            outgoing_bytes: outgoing_bytes.max(pinned_bytes),
-            pinned_bytes,
-            incoming_bytes: slice().map(|entry| entry.size).sum(),
-            validation: ValidationTotals::of(entries.values()),
+            outgoing_bytes: outgoing_bytes.max(totals.pinned_bytes()),
+            totals,
             victims: [None, None],
             pushed_out: 0,
             given_up_bytes: 0,
@@ -169,6 +152,16 @@ impl DiskPlan {
 
     pub fn holds(&self, record: impl Into<RecordId>) -> bool {
         self.is(record.into(), |entry| entry.held)
+    }
+
+    /// Absent unless it is held.
+    pub fn size_of(&self, record: impl Into<RecordId>) -> Option<u64> {
+        self.entries.get(record.into()).filter(|entry| entry.held).map(|entry| entry.size)
+    }
+
+    /// Makes the next questions about these records quick.
+    pub fn prefetch(&self, records: &[RecordId]) {
+        self.entries.prefetch(records);
     }
 
     pub fn is_pinned(&self, record: impl Into<RecordId>) -> bool {
@@ -194,8 +187,8 @@ impl DiskPlan {
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
     pub fn pin(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
-        self.entries.get_or_insert(record, || Entry::new(self.sizes.bounds(record).0, Place::None));
-        self.update(record, |entry| entry.pinned = true);
+        let row = self.entries.row_or_insert(record, || Entry::new(self.sizes.bounds(record).0, Place::None));
+        self.update_row(row, |entry| entry.pinned = true);
     }
 
     /// Trainers read the coming slice already. So its samples are pinned as they come. To pin one that is
@@ -284,29 +277,30 @@ impl DiskPlan {
 
     /// (held, all) samples of the coming slice.
     pub fn slice_progress(&self) -> (u32, u32) {
-        (self.slice_samples - self.slice_missing, self.slice_samples)
+        (self.totals.slice_samples() - self.totals.slice_missing(), self.totals.slice_samples())
     }
 
     /// The slice and the validation part are whole, and no side information is still on its way.
     pub fn is_complete(&self) -> bool {
-        self.slice_missing == 0 && self.validation.missing_samples == 0 && self.awaited == 0
+        self.totals.slice_missing() == 0 && self.totals.validation_missing_samples() == 0 && self.awaited == 0
     }
 
     /// About how many more samples the disk will hold than it does.
     pub fn expected_growth(&self) -> usize {
-        let missing = self.awaited.max(self.slice_missing) + self.validation.missing_samples;
+        let missing =
+            self.awaited.max(self.totals.slice_missing()) + self.totals.validation_missing_samples();
         let mean_bytes = self.sizes.bytes().div_ceil(self.sizes.samples().max(1)).max(1);
-        (self.limit().saturating_sub(self.used_bytes) / mean_bytes).min(missing.into()) as usize
+        (self.limit().saturating_sub(self.totals.used_bytes()) / mean_bytes).min(missing.into()) as usize
     }
 
     /// More than a twentieth of a slice is still expected from the stream.
     pub fn awaits_much(&self) -> bool {
-        self.awaited > self.slice_samples / 20
+        self.awaited > self.totals.slice_samples() / 20
     }
 
     /// Trainers went back to a slice that they had let go, at the expense of much that the stream had brought.
     pub fn was_set_back(&self) -> bool {
-        self.pushed_out > self.slice_samples / 20
+        self.pushed_out > self.totals.slice_samples() / 20
     }
 
     pub fn awaits_stream(&self) -> bool {
@@ -321,38 +315,26 @@ impl DiskPlan {
     /// Sizes are known only roughly until a label tells, and a budget that follows the slice grows with them.
     pub fn learn_size(&mut self, record: impl Into<RecordId>, size: u64) {
         let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
-        let (was, place, pinned) = (std::mem::replace(&mut entry.size, size), entry.place, entry.pinned);
-        self.validation.replace(&Entry { size: was, ..*entry }, entry);
-        if pinned {
-            self.pinned_bytes = self.pinned_bytes - was + size;
-        }
-        // With rounds the budget does not follow what trainers ask for, or it would grow to their whole slice.
-        if pinned && !self.has_rounds {
-            self.outgoing_bytes = self.outgoing_bytes.max(self.pinned_bytes);
-        }
-        if place == Place::Slice {
-            self.incoming_bytes = self.incoming_bytes - was + size;
+        let before = std::mem::replace(entry, Entry { size, ..*entry });
+        self.totals.replace(&before, entry);
+        if entry.pinned {
+            self.outgoing_bytes = self.outgoing_bytes.max(self.totals.pinned_bytes());
         }
     }
 
     /// Every change but of size that bears on the totals goes through here.
     pub(super) fn update(&mut self, record: RecordId, change: impl FnOnce(&mut Entry)) {
-        let Some(entry) = self.entries.get_mut(record) else { return };
+        if let Some(row) = self.entries.row_of(record) {
+            self.update_row(row, change);
+        }
+    }
+
+    pub(super) fn update_row(&mut self, row: Row, change: impl FnOnce(&mut Entry)) {
+        let (record, entry) = (self.entries.record_in(row), &mut self.entries[row]);
         let before = *entry;
         change(entry);
         let after = *entry;
-        self.validation.replace(&before, &after);
-        let bytes = |entry: Entry| if entry.held { entry.size } else { 0 };
-        let missing = |entry: Entry| u32::from(entry.place == Place::Slice && !entry.held);
-        self.used_bytes = self.used_bytes - bytes(before) + bytes(after);
-        self.idle_bytes = self.idle_bytes - before.idle_bytes() + after.idle_bytes();
-        self.exchanging_bytes = self.exchanging_bytes - before.exchanging_bytes() + after.exchanging_bytes();
-        let pinned = |entry: Entry| if entry.pinned { entry.size } else { 0 };
-        self.pinned_bytes = self.pinned_bytes - pinned(before) + pinned(after);
-        self.pinned_samples = self.pinned_samples - u32::from(before.pinned) + u32::from(after.pinned);
-        self.slice_missing = self.slice_missing - missing(before) + missing(after);
-        self.outgoing_samples =
-            self.outgoing_samples - u32::from(before.is_outgoing()) + u32::from(after.is_outgoing());
+        self.totals.replace(&before, &after);
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
                 self.spent.push(record);

@@ -21,25 +21,39 @@ impl DiskPlan {
     }
 
     /// The records that are awaited from a step and have this greatest sample, each with what it is made from.
-    pub fn awaited_with(&self, sample: impl Into<RecordId>) -> impl Iterator<Item = (RecordId, &[RecordId])> {
+    pub fn awaited_with(
+        &self,
+        sample: impl Into<RecordId>,
+    ) -> impl Iterator<Item = (RecordId, impl Iterator<Item = RecordId>)> {
         let awaited = self.entries.kin_of(sample.into()).filter(|(_, entry)| entry.awaited);
-        awaited
-            .filter_map(|(record, entry)| Some((record, &self.arrivals[entry.arrival? as usize].0.uses[..])))
+        awaited.filter_map(|(record, entry)| {
+            Some((
+                record,
+                self.arrivals.get(entry.arrival?).uses.iter().map(|&used| self.entries.record_in(used)),
+            ))
+        })
     }
 
     /// A segment is wanted only if something in it will be made from records that pass the test.
     pub(super) fn needs_by_segment(&self, is_usable: impl Fn(RecordId) -> bool) -> Needs {
-        let (mut skipped_segments, mut wants_any) = (Vec::new(), false);
-        for arrivals in self.arrivals.chunk_by(|(one, _), (other, _)| one.segment == other.segment) {
-            if arrivals
-                .iter()
-                .any(|(it, to_come)| *to_come > 0 && it.uses.iter().all(|&used| is_usable(used)))
-            {
-                wants_any = true;
+        let (mut skipped_segments, mut last_wanted) = (Vec::new(), None);
+        let is_usable = |&used| is_usable(self.entries.record_in(used));
+        for arrival in self.arrivals.iter() {
+            let segment = arrival.segment as u16;
+            if last_wanted == Some(segment) {
+                continue;
+            }
+            skipped_segments.pop_if(|last| *last == segment);
+            if arrival.is_awaited && arrival.uses.iter().all(is_usable) {
+                last_wanted = Some(segment);
             } else {
-                skipped_segments.push(arrivals[0].0.segment as u16);
+                skipped_segments.push(segment);
             }
         }
-        if wants_any { Needs { skipped_segments, ..Needs::NO_EXCEPTIONS } } else { Needs::NOTHING }
+        if last_wanted.is_some() {
+            Needs { skipped_segments, ..Needs::NO_EXCEPTIONS }
+        } else {
+            Needs::NOTHING
+        }
     }
 }

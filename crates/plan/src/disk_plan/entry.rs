@@ -1,6 +1,6 @@
 //! What a disk plan knows of one sample, and so what that sample is worth.
 
-use super::cohorts::Departure;
+use super::{arrivals::ArrivalId, cohorts::Departure};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
@@ -23,10 +23,10 @@ pub struct Entry {
     /// The stream offers it only because this worker asks.
     pub is_resent: bool,
     /// How many arrivals still need it to decode.
-    pub uses: u32,
+    pub uses: u16,
     /// They will do without it, for want of room.
     pub is_forgone: bool,
-    pub arrival: Option<u32>,
+    pub arrival: Option<ArrivalId>,
     /// Of the cohort that expects it, until it has come.
     pub departure: Option<Departure>,
 }
@@ -41,7 +41,7 @@ pub enum Place {
     Owed,
     /// Side information for the step under way.
     Decoding,
-    DueIn(u32),
+    DueIn(u16),
     Lasting,
     /// Read here last, and another worker will come for it in a later leg. It stays until its room is wanted.
     Kept,
@@ -112,46 +112,8 @@ impl Entry {
         if self.held && self.place <= Place::Owed { self.size } else { 0 }
     }
 
-    /// The room that it takes and would give up for nothing.
-    pub fn idle_bytes(&self) -> u64 {
-        if self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake) {
-            self.size
-        } else {
-            0
-        }
-    }
-}
-
-/// Sums over the entries of the validation part. Sizes are lower bounds until the samples have arrived.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ValidationTotals {
-    pub bytes: u64,
-    pub missing_bytes: u64,
-    pub missing_samples: u32,
-}
-
-impl ValidationTotals {
-    pub fn of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
-        let mut totals = Self::default();
-        for entry in entries {
-            totals.add(entry);
-        }
-        totals
-    }
-
-    pub fn replace(&mut self, before: &Entry, after: &Entry) {
-        let gone = Self::of([before].into_iter());
-        self.bytes -= gone.bytes;
-        self.missing_bytes -= gone.missing_bytes;
-        self.missing_samples -= gone.missing_samples;
-        self.add(after);
-    }
-
-    fn add(&mut self, entry: &Entry) {
-        if entry.place == Place::Validation {
-            self.bytes += entry.size;
-            self.missing_bytes += if entry.held { 0 } else { entry.size };
-            self.missing_samples += u32::from(!entry.held);
-        }
+    /// It takes room that it would give up for nothing.
+    pub fn is_idle(&self) -> bool {
+        self.held && matches!(self.worth(), Place::HandedOver | Place::Keepsake)
     }
 }

@@ -24,7 +24,9 @@ impl DiskPlan {
             .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
         let kept = self.entries.values().filter(|entry| entry.place == Place::Kept);
-        let needed_bytes = self.incoming_bytes + self.incoming_bytes / SLACK_DIVISOR + self.validation.bytes;
+        let needed_bytes = self.totals.incoming_bytes()
+            + self.totals.incoming_bytes() / SLACK_DIVISOR
+            + self.totals.validation_bytes();
         self.lasting_kept_bytes =
             self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
     }

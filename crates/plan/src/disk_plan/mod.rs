@@ -16,10 +16,12 @@
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `validation` | what the worker's part of the validation split takes |
+//! | `entry`, `totals`, `arrivals`, `victim` | nothing: they are the accounts of one sample, of all, of the stream, and of what goes first |
 //! | `budget` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
 
 mod accounts;
+mod arrivals;
 mod braids;
 mod budget;
 mod cohorts;
@@ -37,6 +39,7 @@ mod share;
 mod stripes;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod validation;
 mod victim;
 mod wants;

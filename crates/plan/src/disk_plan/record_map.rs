@@ -1,4 +1,4 @@
-//! A map whose samples are nearly all known when it is made. A worker may track hundreds of thousands, and
+//! A map whose samples are nearly all known when it is made. A worker may track millions, and
 //! in order they take half the memory of a hash table, and most passes over them miss no cache.
 
 use std::{
@@ -8,12 +8,17 @@ use std::{
 
 use crate::RecordId;
 
+/// Finds a value with no search, for as long as its map lives.
+#[derive(Clone, Copy)]
+pub struct Row(u32);
+
 pub struct RecordMap<T> {
-    sorted: Vec<(RecordId, T)>,
-    /// For each value of `sample >> shift`, where such samples start in `sorted`; then where the last end.
+    /// Those that it was made with in ascending order, and then the latecomers.
+    rows: Vec<(RecordId, T)>,
+    /// For each value of `sample >> shift`, where such samples start in `rows`; then where the last end.
     starts: Vec<u32>,
     shift: u32,
-    latecomers: BTreeMap<RecordId, T>,
+    latecomers: BTreeMap<RecordId, Row>,
 }
 
 impl<T> RecordMap<T> {
@@ -26,33 +31,46 @@ impl<T> RecordMap<T> {
         let mut starts = vec![0; (last >> shift) as usize + 2];
         samples.iter().for_each(|record| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        let sorted = samples.into_iter().map(|record| (record, value(record))).collect();
-        Self { sorted, starts, shift, latecomers: BTreeMap::new() }
+        let rows = samples.into_iter().map(|record| (record, value(record))).collect();
+        Self { rows, starts, shift, latecomers: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.sorted.len() + self.latecomers.len()
+        self.rows.len()
     }
 
     pub fn get(&self, record: RecordId) -> Option<&T> {
-        self.position(record).map(|at| &self.sorted[at].1).or_else(|| self.latecomers.get(&record))
+        Some(&self[self.row_of(record)?])
     }
 
     pub fn get_mut(&mut self, record: RecordId) -> Option<&mut T> {
-        self.position(record).map(|at| &mut self.sorted[at].1).or_else(|| self.latecomers.get_mut(&record))
+        self.row_of(record).map(|row| &mut self[row])
     }
 
-    pub fn get_or_insert(&mut self, record: RecordId, value: impl FnOnce() -> T) -> &mut T {
-        match self.position(record) {
-            Some(at) => &mut self.sorted[at].1,
-            None => self.latecomers.entry(record).or_insert_with(value),
-        }
+    pub fn row_or_insert(&mut self, record: RecordId, value: impl FnOnce() -> T) -> Row {
+        self.row_of(record).unwrap_or_else(|| {
+            self.rows.push((record, value()));
+            *self.latecomers.entry(record).or_insert(Row(self.rows.len() as u32 - 1))
+        })
+    }
+
+    pub fn record_in(&self, row: Row) -> RecordId {
+        self.rows[row.0 as usize].0
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> + use<T> {
+        (0..self.rows.len() as u32).map(Row)
     }
 
     /// Those that it was made with in ascending order, and then the others.
     pub fn iter(&self) -> impl Iterator<Item = (RecordId, &T)> {
-        let latecomers = self.latecomers.iter().map(|(&record, value)| (record, value));
-        self.sorted.iter().map(|(record, value)| (*record, value)).chain(latecomers)
+        self.rows.iter().map(|(record, value)| (*record, value))
+    }
+
+    /// Brings the values into the processor's cache. In so tight a loop, many loads are under way at once.
+    pub fn prefetch(&self, records: &[RecordId]) {
+        let ends = records.iter().filter_map(|&record| self.bucket(record)).flat_map(|it| [it.start, it.end]);
+        std::hint::black_box(ends.filter_map(|at| Some(self.rows.get(at)?.0)).max());
     }
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
@@ -61,13 +79,16 @@ impl<T> RecordMap<T> {
 
     /// Of those that it was made with, all that have the same greatest sample as this one.
     pub fn kin_of(&self, record: RecordId) -> impl Iterator<Item = (RecordId, &T)> {
-        let bucket = self.sorted[self.bucket(record).unwrap_or(0..0)].iter().map(|(id, value)| (*id, value));
+        let bucket = self.rows[self.bucket(record).unwrap_or(0..0)].iter().map(|(id, value)| (*id, value));
         bucket.filter(move |(id, _)| id.greatest_sample() == record.greatest_sample())
     }
 
-    fn position(&self, record: RecordId) -> Option<usize> {
-        let bucket = self.bucket(record)?;
-        Some(bucket.start + self.sorted[bucket].binary_search_by_key(&record, |&(record, _)| record).ok()?)
+    pub fn row_of(&self, record: RecordId) -> Option<Row> {
+        let bucket = self.bucket(record).unwrap_or(0..0);
+        match self.rows[bucket.clone()].binary_search_by_key(&record, |&(record, _)| record) {
+            Ok(at) => Some(Row((bucket.start + at) as u32)),
+            Err(_) => self.latecomers.get(&record).copied(),
+        }
     }
 
     fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
@@ -91,6 +112,20 @@ impl<T> IndexMut<RecordId> for RecordMap<T> {
     }
 }
 
+impl<T> Index<Row> for RecordMap<T> {
+    type Output = T;
+
+    fn index(&self, row: Row) -> &T {
+        &self.rows[row.0 as usize].1
+    }
+}
+
+impl<T> IndexMut<Row> for RecordMap<T> {
+    fn index_mut(&mut self, row: Row) -> &mut T {
+        &mut self.rows[row.0 as usize].1
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -107,7 +142,8 @@ mod tests {
                 first.iter().map(|&sample| (sample, !sample.greatest_sample())).collect();
             let mut map = RecordMap::new(first, |sample| !sample.greatest_sample());
             for sample in probes().step_by(7) {
-                assert_eq!(map.get_or_insert(sample, || 1), tree.entry(sample).or_insert(1));
+                let row = map.row_or_insert(sample, || 1);
+                assert_eq!(&map[row], tree.entry(sample).or_insert(1));
             }
             for sample in probes() {
                 assert_eq!(map.get(sample), tree.get(&sample));

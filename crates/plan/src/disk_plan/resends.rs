@@ -15,7 +15,7 @@ const LEAST_DISK_SLICES: f64 = 2.5;
 /// A layout that is no larger than this, in disks, loses too few copies for their owners to share a send.
 const LEAST_LAYOUT_DISKS: f64 = 1.2;
 /// Puts a copy behind all that are needed before their next turn.
-const LATER: u32 = 1 << 16;
+const LATER: u16 = 1 << 15;
 
 impl DiskPlan {
     /// Adds to the `arrivals` of the step to `epoch` what is to be resent, if this disk is such a one.
@@ -31,7 +31,7 @@ impl DiskPlan {
         for sample in self.sorted(|entry| matches!(entry.place, Place::Slice | Place::DueIn(_))) {
             let (entry, epochs_left) = (&mut self.entries[sample], epochs_to_next_turn(epoch, sample));
             if let Place::DueIn(due) = &mut entry.place
-                && *due >= epochs_left
+                && u32::from(*due) >= epochs_left
             {
                 *due = due.saturating_add(LATER);
             } else if epochs_left == RESEND_EPOCHS
@@ -53,7 +53,7 @@ impl DiskPlan {
     /// It goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
     fn is_far_below_the_layout(&self) -> bool {
         let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
-        let slice_bytes = mean_bytes * f64::from(self.slice_samples);
+        let slice_bytes = mean_bytes * f64::from(self.totals.slice_samples());
         let disk_bytes = self.budget.bytes(slice_bytes as u64) as f64;
         let copies = self.entries.values().filter(|it| matches!(it.place, Place::Slice | Place::DueIn(_)));
         disk_bytes >= LEAST_DISK_SLICES * slice_bytes

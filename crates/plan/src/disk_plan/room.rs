@@ -11,18 +11,21 @@ use crate::RecordId;
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
-        self.budget_with(self.outgoing_bytes.max(self.incoming_bytes))
+        self.budget_with(self.outgoing_bytes.max(self.totals.incoming_bytes()))
     }
 
     /// The least room with which the job can go on: for what trainers still read, and then the coming slice.
     /// The validation part comes on top.
     pub fn slice_bytes(&self) -> u64 {
-        self.pinned_bytes.max(self.incoming_bytes).saturating_add(self.validation.bytes)
+        self.totals
+            .pinned_bytes()
+            .max(self.totals.incoming_bytes())
+            .saturating_add(self.totals.validation_bytes())
     }
 
     /// The room for what trainers still read.
     pub fn pinned_bytes(&self) -> u64 {
-        self.pinned_bytes
+        self.totals.pinned_bytes()
     }
 
     /// The file system has granted only so much. Even slices keep to it, so each sample takes a lesser one's place.
@@ -36,23 +39,24 @@ impl DiskPlan {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.used_bytes
+        self.totals.used_bytes()
     }
 
     /// The least that the coming slice and the validation part can weigh, if that is more than the budget.
     pub fn oversized_slice(&self) -> Option<u64> {
-        let bytes = self.incoming_bytes.saturating_add(self.validation.bytes);
+        let bytes = self.totals.incoming_bytes().saturating_add(self.totals.validation_bytes());
         (bytes > self.budget.bytes(bytes)).then_some(bytes)
     }
 
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.used_bytes.saturating_add(bytes) <= self.limit()
+        self.totals.used_bytes().saturating_add(bytes) <= self.limit()
     }
 
     /// As [`Self::has_room`], counting the room of samples that have been handed over, but not what is kept for trainers.
     pub fn has_room_to_spare(&self, bytes: u64) -> bool {
-        let kept_bytes = self.kept_room_bytes.saturating_add(self.validation.missing_bytes);
-        (self.used_bytes - self.idle_bytes).saturating_add(kept_bytes).saturating_add(bytes) <= self.limit()
+        let kept_bytes = self.kept_room_bytes.saturating_add(self.totals.validation_missing_bytes());
+        (self.totals.used_bytes() - self.totals.idle_bytes()).saturating_add(kept_bytes).saturating_add(bytes)
+            <= self.limit()
             && self.spares_what_is_kept(bytes)
     }
 
@@ -69,7 +73,9 @@ impl DiskPlan {
         let is_urgent = |entry: &Entry| {
             entry.pinned
                 || (entry.place == Place::Validation && self.validation_fits())
-                || (self.outgoing_samples == 0 && self.kept_room_bytes == 0 && entry.place == Place::Slice)
+                || (self.totals.outgoing_samples() == 0
+                    && self.kept_room_bytes == 0
+                    && entry.place == Place::Slice)
         };
         self.entries.get(record).is_some_and(is_urgent)
     }
@@ -79,7 +85,7 @@ impl DiskPlan {
         let record = record.into();
         self.learn_size(record, size);
         let entry = self.entries[record];
-        let short = self.used_bytes.saturating_add(size).saturating_sub(self.limit());
+        let short = self.totals.used_bytes().saturating_add(size).saturating_sub(self.limit());
         // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
         let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
             std::cmp::Ordering::Greater => true,
@@ -101,14 +107,16 @@ impl DiskPlan {
     /// trainers may read.
     pub fn shed_excess(&mut self) -> Vec<RecordId> {
         let unpinned = self.entries.values().filter(|entry| entry.held && !entry.pinned);
-        let excess = self.used_bytes.saturating_sub(self.limit()).min(unpinned.map(|entry| entry.size).sum());
+        let excess =
+            self.totals.used_bytes().saturating_sub(self.limit()).min(unpinned.map(|entry| entry.size).sum());
         self.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 
     /// The samples to remove to come as near to the limit as can be done without touching a slice.
     pub fn shed_side_information(&mut self) -> Vec<RecordId> {
         let side = self.entries.values().filter(|entry| entry.held && entry.worth() > Place::Slice);
-        let excess = self.used_bytes.saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
+        let excess =
+            self.totals.used_bytes().saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
         self.evict(excess, Claim::Layout, |victim, _| victim.worth() > Place::Slice).unwrap_or_default()
     }
 

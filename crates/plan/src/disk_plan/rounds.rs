@@ -15,7 +15,8 @@ impl DiskPlan {
 
     /// Whether all that is pinned would fit, with so many bytes more.
     pub fn has_room_to_pin(&self, bytes: u64) -> bool {
-        self.pinned_bytes.saturating_add(self.validation.bytes).saturating_add(bytes) <= self.budget_bytes()
+        self.totals.pinned_bytes().saturating_add(self.totals.validation_bytes()).saturating_add(bytes)
+            <= self.budget_bytes()
     }
 
     /// Of all that is held, pins the `unread` samples and no others but the latest discards.

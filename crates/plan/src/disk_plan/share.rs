@@ -1,7 +1,8 @@
 //! One worker's part in one stream.
 
 use crate::{
-    Arrival, Epoch, Holding, LastUse, RecordId, SampleId, Scheme, Stream, WorkerIx, scheme::merge_holdings,
+    Arrival, Epoch, Holding, LastUse, RecordId, SampleId, Scheme, SizeProfile, Stream, WorkerIx,
+    scheme::merge_holdings,
 };
 
 #[derive(Clone, Debug)]
@@ -73,6 +74,29 @@ impl Share {
         let mut all = Vec::from_iter((0..samples).map(|sample| Holding::of(sample, None)));
         self.holdings.iter().for_each(|&holding| all[holding.record.greatest_sample() as usize] = holding);
         Self { holdings: all, ..self }
+    }
+
+    /// Takes out of `held`, which is in ascending order, most of what a plan for this share would free at once. The plan
+    /// then needs no entries for those. `pinned` is what trainers may read.
+    pub fn take_useless(
+        &self,
+        held: &mut Vec<(RecordId, u64)>,
+        pinned: impl Iterator<Item = SampleId>,
+        sizes: &SizeProfile,
+    ) -> Vec<RecordId> {
+        let samples = self.owed.iter().chain(&self.validation).copied().chain(pinned).map(RecordId::from);
+        let mut needed = Vec::from_iter(samples.chain(self.holdings.iter().map(|holding| holding.record)));
+        needed.extend(self.arrivals.iter().flat_map(|arrival| arrival.uses.iter().chain(&arrival.wants)));
+        needed.sort_unstable();
+        let (mut needed, mean_bytes) =
+            (needed.into_iter().peekable(), sizes.bytes() / sizes.samples().max(1));
+        let is_useless = |&mut (record, size): &mut (RecordId, u64)| {
+            while needed.next_if(|&next| next < record).is_some() {}
+            needed.peek() != Some(&record) && !(self.has_keepsakes && size > mean_bytes)
+        };
+        let useless = held.extract_if(.., is_useless).map(|(record, _)| record).collect();
+        held.shrink_to_fit();
+        useless
     }
 
     pub fn slice(&self) -> impl Iterator<Item = SampleId> {

@@ -7,8 +7,8 @@
 
 use std::collections::VecDeque;
 
-use super::{accounts::DiskPlan, entry::Place};
-use crate::{Arrival, MAX_PAYLOAD_BYTES, RecordId};
+use super::{accounts::DiskPlan, arrivals::Listed, entry::Place, record_map::Row};
+use crate::{MAX_PAYLOAD_BYTES, RecordId};
 
 /// About how many receivers the groups whose stripes interleave have together. To allow for more costs more than it saves.
 const RECEIVERS_IN_FLIGHT: u64 = 24;
@@ -44,25 +44,25 @@ impl DiskPlan {
     fn side_information_in_the_way(&self, limit: u64) -> (Vec<RecordId>, u64) {
         let size = |record| self.most_bytes(record);
         let is_only_side = |it| self.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
-        let share = u64::from(self.slice_samples) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
+        let share = u64::from(self.totals.slice_samples()) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
         let mut side = Vec::new();
-        for (number, arrival) in self.awaited_arrivals().enumerate() {
-            let gone_at = if self.is_striped(arrival) { number + at_once } else { number };
-            side.extend(arrival.uses.iter().filter(|&&it| is_only_side(it)).map(|&it| (gone_at, it)));
+        for (number, arrival) in self.arrivals.awaited().enumerate() {
+            let gone_at = if self.comes_in_stripes(arrival) { number + at_once } else { number };
+            side.extend(self.records_in(arrival.uses).filter(|&it| is_only_side(it)).map(|it| (gone_at, it)));
         }
         side.sort_by_key(|it| it.0);
         let mut side = VecDeque::from(side);
         let kept = self.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
         let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
         let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
-        for (number, arrival) in self.awaited_arrivals().enumerate() {
+        for (number, arrival) in self.arrivals.awaited().enumerate() {
             while let Some((_, record)) = side.pop_front_if(|it| it.0 <= number) {
                 bytes -= size(record);
             }
-            bytes += arrival.wants.iter().filter(|&&it| self.awaits(it)).map(|&it| size(it)).sum::<u64>();
+            bytes += self.records_in(arrival.wants).filter(|&it| self.awaits(it)).map(size).sum::<u64>();
             while bytes > limit
                 && let Some((_, record)) = side.pop_back()
             {
@@ -80,19 +80,26 @@ impl DiskPlan {
     }
 
     pub(super) fn awaits_stripes(&self) -> bool {
-        self.may_have_stripes() && self.awaited_arrivals().any(|arrival| self.is_striped(arrival))
+        self.may_have_stripes() && self.arrivals.awaited().any(|arrival| self.comes_in_stripes(arrival))
     }
 
     /// Whether stripes can be in each other's way. It saves most jobs a look at every group.
     pub(super) fn may_have_stripes(&self) -> bool {
         !self.has_fixed_packets
-            && self.slice_samples <= MOST_SLICE_SAMPLES
+            && self.totals.slice_samples() <= MOST_SLICE_SAMPLES
             && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
     }
 
-    pub(super) fn is_striped(&self, Arrival { wants, uses, .. }: &Arrival) -> bool {
-        let packets = wants.len() as u64;
-        wants.iter().chain(uses).any(|&it| self.most_bytes(it).saturating_mul(packets) > MAX_PAYLOAD_BYTES)
+    pub(super) fn is_striped(&self, packets: usize, mut records: impl Iterator<Item = RecordId>) -> bool {
+        records.any(|it| self.most_bytes(it).saturating_mul(packets as u64) > MAX_PAYLOAD_BYTES)
+    }
+
+    fn comes_in_stripes(&self, Listed { wants, uses, .. }: Listed) -> bool {
+        self.is_striped(wants.len(), self.records_in(wants).chain(self.records_in(uses)))
+    }
+
+    fn records_in(&self, rows: &[Row]) -> impl Iterator<Item = RecordId> {
+        rows.iter().map(|&row| self.entries.record_in(row))
     }
 
     fn most_bytes(&self, record: RecordId) -> u64 {

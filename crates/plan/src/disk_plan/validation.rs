@@ -8,15 +8,15 @@ use super::accounts::DiskPlan;
 impl DiskPlan {
     /// The budget, with a slice of this size.
     pub(super) fn budget_with(&self, slice_bytes: u64) -> u64 {
-        self.budget.bytes(slice_bytes.saturating_add(self.validation.bytes))
+        self.budget.bytes(slice_bytes.saturating_add(self.totals.validation_bytes()))
     }
 
     pub fn validation_bytes(&self) -> u64 {
-        self.validation.bytes
+        self.totals.validation_bytes()
     }
 
     /// Whether the part fits beside what trainers still read. If not, to fetch it would be in vain.
     pub fn validation_fits(&self) -> bool {
-        self.pinned_bytes.saturating_add(self.validation.bytes) <= self.limit()
+        self.totals.pinned_bytes().saturating_add(self.totals.validation_bytes()) <= self.limit()
     }
 }

@@ -1,7 +1,10 @@
 //! What to await from the stream, and what to fetch plain.
 
+use smallvec::SmallVec;
+
 use super::{
     accounts::DiskPlan,
+    arrivals::ArrivalId,
     entry::{Entry, Place},
 };
 use crate::{Arrival, Needs, RecordId, SampleId, Stream, Wanted};
@@ -19,18 +22,20 @@ impl DiskPlan {
             // What stripes bring on the off chance would push out other samples in no fixed order.
             let costs_nothing = !arrival.uses.is_empty()
                 && arrival.uses.iter().all(|&used| self.holds(used))
-                && !(may_have_stripes && self.is_striped(arrival));
+                && !(may_have_stripes
+                    && self
+                        .is_striped(arrival.wants.len(), arrival.wants.iter().chain(&arrival.uses).copied()));
             // Two seats of one worker may want the same record. The first makes it.
             arrival.wants.retain(|&mut record| {
                 let Some(entry) = self.entries.get_mut(record).filter(|it| it.arrival.is_none()) else {
                     return false;
                 };
-                (entry.offered, entry.arrival) = (true, Some(index as u32));
+                (entry.offered, entry.arrival) = (true, Some(ArrivalId::nth(index)));
                 entry.awaited = costs_nothing && !entry.held;
                 true
             });
         }
-        let (limit, mut restorable) = (self.expected_limit(), self.slice_samples);
+        let (limit, mut restorable) = (self.expected_limit(), self.totals.slice_samples());
         let mut ration = self.ration_bytes();
         let (missing, beyond_limit) = self.divide_layout(limit);
         for record in missing {
@@ -47,18 +52,18 @@ impl DiskPlan {
             }
         }
         self.awaited = self.entries.values().filter(|entry| entry.awaited).count() as u32;
-        let await_arrival = |arrival: Arrival| {
-            let to_come =
-                arrival.wants.iter().filter(|&&record| self.is(record, |entry| entry.awaited)).count();
-            if to_come > 0 {
-                for &used in &arrival.uses {
-                    self.entries.get_or_insert(used, || Entry::new(0, Place::None));
-                    self.update(used, |entry| entry.uses += 1);
-                }
-            }
-            (arrival, to_come as u32)
-        };
-        self.arrivals = arrivals.into_iter().map(await_arrival).collect();
+        for Arrival { segment, wants, uses } in arrivals {
+            let wants: SmallVec<[_; 8]> =
+                wants.iter().filter_map(|&record| self.entries.row_of(record)).collect();
+            let to_come = wants.iter().filter(|&&row| self.entries[row].awaited).count();
+            let add_use = |&used: &RecordId| {
+                let row = self.entries.row_or_insert(used, || Entry::new(0, Place::None));
+                self.update_row(row, |entry| entry.uses += 1);
+                row
+            };
+            let uses: SmallVec<[_; 8]> = uses.iter().filter(|_| to_come > 0).map(add_use).collect();
+            self.arrivals.push(segment, &wants, &uses, to_come);
+        }
         self.leave_room_for_stripes(limit, beyond_limit);
     }
 
@@ -66,11 +71,11 @@ impl DiskPlan {
     /// mean slice loses much of it beside a light one, and all of that at once could cost over half of uncoded delivery.
     fn ration_bytes(&self) -> u64 {
         let (corpus_bytes, workers) =
-            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.slice_samples.max(1)));
+            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.totals.slice_samples().max(1)));
         let has_shrunk = self.stream == Stream::Everything
             && self.budget.bytes(0) < corpus_bytes
             && self.sizes.slice_deviation(workers as u32) > UNEVEN_DEVIATION
-            && self.used_bytes > corpus_bytes / 3;
+            && self.totals.used_bytes() > corpus_bytes / 3;
         if has_shrunk { corpus_bytes / RATION_DIVISOR } else { u64::MAX }
     }
 
@@ -100,12 +105,9 @@ impl DiskPlan {
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.
     pub fn side_information(&self) -> impl Iterator<Item = (u32, RecordId)> {
-        self.awaited_arrivals().flat_map(|arrival| arrival.uses.iter().map(|&used| (arrival.segment, used)))
-    }
-
-    /// Those that have yet to bring something, in stream order.
-    pub(super) fn awaited_arrivals(&self) -> impl Iterator<Item = &Arrival> {
-        self.arrivals.iter().filter(|(_, to_come)| *to_come > 0).map(|(arrival, _)| arrival)
+        self.arrivals.awaited().flat_map(move |arrival| {
+            arrival.uses.iter().map(move |&used| (arrival.segment, self.entries.record_in(used)))
+        })
     }
 
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
@@ -127,7 +129,7 @@ impl DiskPlan {
 
     /// Where in the stream the sample comes, if that is known.
     pub fn segment_of(&self, record: impl Into<RecordId>) -> Option<u32> {
-        Some(self.arrivals[self.entries.get(record.into())?.arrival? as usize].0.segment)
+        Some(self.arrivals.get(self.entries.get(record.into())?.arrival?).segment)
     }
 
     /// The stream has done all it will for this sample, so its side information may go.
@@ -138,18 +140,17 @@ impl DiskPlan {
             return;
         }
         self.awaited -= 1;
-        let Some(index) = entry.arrival else { return };
-        let (arrival, to_come) = &mut self.arrivals[index as usize];
-        *to_come -= 1;
-        if *to_come == 0 {
-            for used in arrival.uses.clone() {
-                self.update(used, |entry| entry.uses -= 1);
-            }
+        let Some(arrival) = entry.arrival else { return };
+        for used in SmallVec::<[_; 8]>::from_slice(self.arrivals.count_down(arrival)) {
+            self.update_row(used, |entry| entry.uses -= 1);
         }
     }
 
     /// Nothing more will come from the stream.
     pub fn end_stream(&mut self) {
+        if self.awaited == 0 {
+            return;
+        }
         for record in self.sorted(|entry| entry.awaited) {
             self.stop_awaiting(record);
         }

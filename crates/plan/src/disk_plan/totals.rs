@@ -1,0 +1,96 @@
+//! Sums over a plan's entries, kept in step with each change. A size is a lower bound until its sample has arrived.
+
+use super::entry::{Entry, Place};
+
+#[derive(Default)]
+pub(super) struct Totals {
+    used_bytes: u64,
+    idle_bytes: u64,
+    pinned_bytes: u64,
+    pinned_samples: u32,
+    outgoing_samples: u32,
+    incoming_bytes: u64,
+    slice_samples: u32,
+    slice_missing: u32,
+    validation_bytes: u64,
+    validation_missing_bytes: u64,
+    validation_missing_samples: u32,
+}
+
+impl Totals {
+    pub fn of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
+        let mut totals = Self::default();
+        entries.for_each(|entry| totals.count(entry, 1));
+        totals
+    }
+
+    pub fn replace(&mut self, before: &Entry, after: &Entry) {
+        self.count(before, -1);
+        self.count(after, 1);
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    /// The part of what is used that would be given up for nothing.
+    pub fn idle_bytes(&self) -> u64 {
+        self.idle_bytes
+    }
+
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pinned_bytes
+    }
+
+    pub fn pinned_samples(&self) -> u32 {
+        self.pinned_samples
+    }
+
+    /// Samples of the readable slice that the coming layout has no place for.
+    pub fn outgoing_samples(&self) -> u32 {
+        self.outgoing_samples
+    }
+
+    /// Of the coming slice.
+    pub fn incoming_bytes(&self) -> u64 {
+        self.incoming_bytes
+    }
+
+    pub fn slice_samples(&self) -> u32 {
+        self.slice_samples
+    }
+
+    pub fn slice_missing(&self) -> u32 {
+        self.slice_missing
+    }
+
+    pub fn validation_bytes(&self) -> u64 {
+        self.validation_bytes
+    }
+
+    pub fn validation_missing_bytes(&self) -> u64 {
+        self.validation_missing_bytes
+    }
+
+    pub fn validation_missing_samples(&self) -> u32 {
+        self.validation_missing_samples
+    }
+
+    fn count(&mut self, entry: &Entry, sign: i32) {
+        let samples = |sum: &mut u32, counts: bool| *sum = sum.wrapping_add_signed(sign * i32::from(counts));
+        let size = i64::from(sign).wrapping_mul(entry.size as i64);
+        let bytes = |sum: &mut u64, counts: bool| *sum = sum.wrapping_add_signed(size * i64::from(counts));
+        let (is_in_slice, validates) = (entry.place == Place::Slice, entry.place == Place::Validation);
+        bytes(&mut self.used_bytes, entry.held);
+        bytes(&mut self.idle_bytes, entry.is_idle());
+        bytes(&mut self.pinned_bytes, entry.pinned);
+        samples(&mut self.pinned_samples, entry.pinned);
+        samples(&mut self.outgoing_samples, entry.is_outgoing());
+        bytes(&mut self.incoming_bytes, is_in_slice);
+        samples(&mut self.slice_samples, is_in_slice);
+        samples(&mut self.slice_missing, is_in_slice && !entry.held);
+        bytes(&mut self.validation_bytes, validates);
+        bytes(&mut self.validation_missing_bytes, validates && !entry.held);
+        samples(&mut self.validation_missing_samples, validates && !entry.held);
+    }
+}
