@@ -17,7 +17,10 @@ use clap::{
 };
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 use reshuffle_launch as launch;
-use reshuffle_program::{REFUSED, host, logging, settings};
+use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, settings};
+
+#[global_allocator]
+static ALLOCATOR: HugePages = HugePages;
 
 /// The exit code for a change of membership that may last or not.
 const UNCONFIRMED: u8 = 1;

@@ -4,6 +4,7 @@ pub mod advice;
 pub mod corpus;
 pub mod flags;
 pub mod host;
+pub mod huge_pages;
 pub mod indexing;
 pub mod logging;
 pub mod pinning;
