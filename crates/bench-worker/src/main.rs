@@ -27,10 +27,10 @@ use crate::job::Job;
 #[derive(Parser)]
 struct Args {
     /// The job's members, of which one is real
-    #[arg(long, default_value_t = 240, value_parser = clap::value_parser!(u32).range(32..=2000))]
+    #[arg(long, default_value_t = 240, value_parser = clap::value_parser!(u32).range(8..=2000))]
     workers: u32,
     /// Samples in a slice. The disk needs room for three slices
-    #[arg(long, value_name = "N", default_value_t = 8000, value_parser = clap::value_parser!(u32).range(16..=1_000_000))]
+    #[arg(long, value_name = "N", default_value_t = 8000, value_parser = clap::value_parser!(u32).range(16..=2_000_000))]
     slice_samples: u32,
     #[arg(long, value_name = "BYTES", default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1024..=64 << 20))]
     sample_size: u64,

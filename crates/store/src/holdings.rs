@@ -131,6 +131,16 @@ impl Holdings {
         selected
     }
 
+    /// Brings the rows into the processor's cache. In so tight a loop, many loads are under way at once.
+    pub fn prefetch(&self, samples: &[RecordId]) {
+        let likely =
+            Vec::from_iter(samples.iter().filter_map(|&it| self.row_numbers.find(hash_of(it), |_| true)));
+        let rows = likely.into_iter().map(|&number| &self.rows[number as usize]);
+        std::hint::black_box(
+            rows.fold(0, |all, row| all ^ row.sample.greatest_sample() ^ u64::from(row.size)),
+        );
+    }
+
     pub fn peek(&self, sample: RecordId) -> Option<Summary> {
         let row @ &Row { bits, offset, verified_in, .. } = &self.rows[self.row_number(sample)?];
         Some(Summary { copy: bits >> COPY_SHIFT, offset, size: self.size_of(row), verified_in })

@@ -27,6 +27,9 @@ use crate::{
     writeback::Writeback,
 };
 
+/// How many rows a core's cache surely holds.
+const PREFETCHED: usize = 512;
+
 /// A durable sample survives any crash until it is removed. A removed one may come back after a crash.
 #[derive(Debug)]
 pub struct Store {
@@ -108,6 +111,11 @@ impl Store {
     /// Where it lies in the data file. Good until it is removed or the store is shrunk.
     pub fn extents_of(&self, sample: impl Into<RecordId>) -> Option<Extents> {
         Some(self.held.get(sample.into())?.extents)
+    }
+
+    /// Makes the next questions about these samples quick.
+    pub fn prefetch(&self, samples: &[RecordId]) {
+        self.held.prefetch(samples);
     }
 
     /// Where it begins in the data file.
@@ -241,7 +249,10 @@ impl Store {
     /// Gives up those of the samples that are held or are drafts. The next write may use their room.
     pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
-        for &sample in samples {
+        for (number, &sample) in samples.iter().enumerate() {
+            if number % PREFETCHED == 1 {
+                self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
+            }
             if let Some(held) = self.held.remove(sample) {
                 slots.push(held.slot);
                 freed.extend(held.extents);
@@ -320,6 +331,7 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
+        self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
         LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 

@@ -326,7 +326,7 @@ impl EpochState {
 
     /// What uncoded delivery would have sent us.
     pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
-        self.newcomers.iter().filter_map(|&sample| cache.store().size_of(sample)).sum()
+        self.newcomers.iter().filter_map(|&sample| cache.plan().size_of(sample)).sum()
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.

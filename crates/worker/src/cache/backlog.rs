@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
+use reshuffle_plan::RecordId;
 use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
@@ -15,6 +16,8 @@ const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
 /// Enough to be worth a task, and little enough that a burst is spread over threads.
 const BATCH_BYTES: u64 = 2 << 20;
+/// What the plan and the store know of so many stays in the cache of the loop's core.
+const BATCH_SAMPLES: usize = 2048;
 /// A batch costs four thread switches, so tiny blocks wait this long for others, unless so many bytes have come.
 const GATHER_FOR: Duration = ms(4);
 const GATHER_BYTES: u64 = 128 << 10;
@@ -93,13 +96,16 @@ impl Backlog {
         if now < *self.decode_at.get_or_insert(now + GATHER_FOR) && self.waiting_bytes < GATHER_BYTES {
             return None;
         }
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        let (mut count, mut bytes, mut records) = (0, 0, Vec::new());
         while bytes < BATCH_BYTES
-            && let Some(block) = self.waiting.pop_front()
+            && records.len() < BATCH_SAMPLES
+            && let Some(block) = self.waiting.get(count)
         {
-            bytes += block.memory_bytes();
-            blocks.push(contents.to_decode(block));
+            (count, bytes) = (count + 1, bytes + block.memory_bytes());
+            records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
         }
+        contents.prefetch(&records);
+        let blocks = self.waiting.drain(..count).map(|block| contents.to_decode(block)).collect();
         self.waiting_bytes -= bytes;
         self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;

@@ -69,6 +69,12 @@ impl Contents {
         self.changes += u64::from(!spent.is_empty());
     }
 
+    /// Makes the next questions about these records quick.
+    pub fn prefetch(&self, records: &[RecordId]) {
+        self.plan.prefetch(records);
+        self.store.prefetch(records);
+    }
+
     pub fn is_draft(&self, record: RecordId) -> bool {
         self.store.first_gap(record).is_some()
     }
@@ -87,7 +93,9 @@ impl Contents {
         let wants =
             labels.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(self.wants(it.sample.into())));
         let read = |it: &Label| {
-            self.store.begin_read(it.sample.into(), it.size).filter(|_| !self.plan.is_forgone(it.sample))
+            let may_serve =
+                labels.len() > 1 && self.plan.holds(it.sample) && !self.plan.is_forgone(it.sample);
+            may_serve.then(|| self.store.begin_read(it.sample.into(), it.size))?
         };
         let side_information = labels.iter().map(read).collect();
         BlockToDecode::Group(GroupToDecode { block, wants, side_information })
@@ -98,7 +106,7 @@ impl Contents {
         let (mut wants, mut side_information) = (SmallVec::new(), SmallVec::new());
         for (want, uses) in block.header.labels.iter().flat_map(|it| self.plan.awaited_with(it.sample)) {
             wants.push(want);
-            for &used in uses {
+            for used in uses {
                 if side_information.iter().all(|&(listed, _): &(RecordId, _)| listed != used) {
                     let read = self.store.size_of(used).and_then(|size| self.store.begin_read(used, size));
                     side_information.extend(read.map(|read| (used, read)));

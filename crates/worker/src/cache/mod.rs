@@ -146,9 +146,11 @@ impl SampleCache {
             Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
             Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
-        let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         // The old plan goes first, so that the two never take memory together.
         contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
+        let (mut held, pinned) =
+            (Vec::from_iter(contents.store.samples()), new_slice.iter().chain(&still_pinned).copied());
+        contents.store.remove_all(&new.share.take_useless(&mut held, pinned.clone(), &contents.sizes));
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);
@@ -171,11 +173,8 @@ impl SampleCache {
             "the plan and the store disagree"
         );
         contents.note_shortage();
-        tracing::debug!(
-            freed = to_remove.len(),
-            budget_bytes = contents.plan.budget_bytes(),
-            "a new disk plan"
-        );
+        tracing::debug!(budget_bytes = contents.plan.budget_bytes(), "a new disk plan");
+        self.syncs.begin_plan();
         self.reservation.begin_plan(contents);
         self.checks.schedule(now, contents);
     }
@@ -364,6 +363,9 @@ impl SampleCache {
     /// What to tell the master. Only side information that is verified and durable counts as held.
     pub fn needs(&self) -> Needs {
         let store = self.store();
+        if store.is_all_durable() && !store.has_unverified() && store.drafts().next().is_none() {
+            return self.plan().needs_given(|record| self.plan().holds(record));
+        }
         self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
     }
 
@@ -371,7 +373,11 @@ impl SampleCache {
     pub fn verified_until(&self) -> u32 {
         let store = self.store();
         let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
-        let first = self.plan().side_information().find(|&(_, sample)| is_unverified(sample));
+        let first = self
+            .plan()
+            .side_information()
+            .take_while(|_| store.has_unverified())
+            .find(|&(_, sample)| is_unverified(sample));
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }
 

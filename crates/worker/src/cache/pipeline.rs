@@ -7,11 +7,14 @@ use crate::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
 
 /// The most that one write takes out of the backlog.
 const WRITE_BYTES: u64 = 16 << 20;
+/// So tiny samples do not make for a long turn of the loop.
+const LEAST_BYTES_A_PIECE: u64 = 1 << 10;
 
 impl SampleCache {
     /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
     pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
         self.checks.keep_time(now);
+        self.syncs.free_more(&mut self.contents);
         if !self.store().is_writing() {
             self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
             match self.next_change_of_the_files(now, mode) {
@@ -46,7 +49,7 @@ impl SampleCache {
             .into_iter()
             .flatten()
             .filter(|&at| at > now)
-            .chain(has_more_to_list.then_some(now))
+            .chain((has_more_to_list || self.syncs.has_more_to_free()).then_some(now))
             .min()
     }
 
@@ -141,6 +144,10 @@ impl SampleCache {
             }
             let wanted_bytes = contents.room_wanted_for(block);
             if wanted_bytes > 0 && !contents.plan.has_room(wanted_bytes) {
+                if self.syncs.has_more_to_free() {
+                    self.syncs.free_more(contents);
+                    continue;
+                }
                 if self.reservation.grow_soon(contents) {
                     return;
                 }
@@ -154,7 +161,7 @@ impl SampleCache {
                 }
             }
             let block = self.backlog.take_decoded().expect("it was just seen");
-            bytes += block.memory_bytes;
+            bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.trust.round()) {
                 self.checks.check_arrival(completed);

@@ -15,6 +15,8 @@ use super::contents::Contents;
 
 /// Bounds what a crash costs. A sync cuts short every run that is being written, so they are kept few.
 const SYNC_WITHIN: Duration = ms(8000);
+/// A whole slice may be spent at once, and freeing that must not hold up the loop.
+const FREED_A_TURN: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Syncs {
@@ -22,6 +24,8 @@ pub struct Syncs {
     /// What the next sync will cover, and what the running one does.
     written: Covered,
     syncing: Covered,
+    /// Spent samples that wait only for their turn.
+    to_free: Vec<RecordId>,
     /// So many blocks have had all the effect that they will have, and it is durable.
     pub durable_blocks: u64,
 }
@@ -44,8 +48,23 @@ impl Syncs {
 
     /// Frees the spent samples without waiting. A crash before the next sync costs the plain sends of what they yielded.
     pub fn free_early(&mut self, contents: &mut Contents) {
-        contents.free(mem::take(&mut self.syncing.spent));
-        contents.free(mem::take(&mut self.written.spent));
+        self.to_free.append(&mut self.written.spent);
+        self.to_free.append(&mut self.syncing.spent);
+        self.free_more(contents);
+    }
+
+    pub fn has_more_to_free(&self) -> bool {
+        !self.to_free.is_empty()
+    }
+
+    pub fn free_more(&mut self, contents: &mut Contents) {
+        contents.free(self.to_free.split_off(self.to_free.len().saturating_sub(FREED_A_TURN)));
+        self.to_free.shrink_to_fit();
+    }
+
+    /// A new plan frees all that it has no use for.
+    pub fn begin_plan(&mut self) {
+        self.to_free = Vec::new();
     }
 
     /// Has no effect if all that is written is durable.
@@ -59,7 +78,8 @@ impl Syncs {
         self.written.spent.extend(contents.plan.take_newly_spent());
         if !contents.store.has_unsynced() {
             (self.due_at, self.durable_blocks) = (None, blocks);
-            contents.free(mem::take(&mut self.written.spent));
+            self.to_free.extend(mem::take(&mut self.written.spent));
+            self.free_more(contents);
         } else if contents.plan.is_complete() {
             self.sync_soon();
         } else {
@@ -80,7 +100,8 @@ impl Syncs {
     pub fn finish(&mut self, synced: Synced, contents: &mut Contents) -> Result<(), DiskError> {
         let outcome = contents.store.finish_sync(synced).inspect_err(|error| contents.lose(&error.lost));
         self.durable_blocks = self.durable_blocks.max(self.syncing.blocks);
-        contents.free(mem::take(&mut self.syncing.spent));
+        self.to_free.extend(mem::take(&mut self.syncing.spent));
+        self.free_more(contents);
         outcome
     }
 }
