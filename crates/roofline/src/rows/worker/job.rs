@@ -39,7 +39,7 @@ pub struct Job<'a> {
     null_workers: Range<u32>,
     slice: Option<Slice>,
     worker_dir: TempDir,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl<'a> Job<'a> {
@@ -80,14 +80,7 @@ impl<'a> Job<'a> {
         for number in 0..SENDERS {
             nodes.push(bench.start(&bench.far, "sender", &format!("--name s{number} {corpus}"))?);
         }
-        Ok(Self {
-            bench,
-            nodes,
-            null_workers: real_workers..workers,
-            slice: None,
-            worker_dir,
-            _folder: folder,
-        })
+        Ok(Self { bench, nodes, null_workers: real_workers..workers, slice: None, worker_dir, folder })
     }
 
     /// Runs the null workers beside `measure`, and then checks the last slice.
@@ -107,8 +100,17 @@ impl<'a> Job<'a> {
 
     /// Returns the length of the slice.
     pub fn next_epoch(&mut self) -> Result<usize> {
-        let worker = Worker::at(self.worker_dir.path().join("worker.sock"));
-        Ok(self.slice.insert(worker.epoch(self.epochs(), None, None, &mut patiently())?).len())
+        let epoch = self.epochs();
+        let ask =
+            |dir: PathBuf| Worker::at(dir.join("worker.sock")).epoch(epoch, None, None, &mut patiently());
+        let slice = thread::scope(|scope| {
+            for number in 1..self.null_workers.start {
+                let dir = self.folder.path().join(format!("w{number}"));
+                scope.spawn(move || drop(ask(dir)));
+            }
+            ask(self.worker_dir.path().into())
+        })?;
+        Ok(self.slice.insert(slice).len())
     }
 
     /// How many have been released.
