@@ -410,10 +410,12 @@ def test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_ba
     write_corpus(tmp_path / "corpus", samples=200, sample_bytes=500_000)
     script = "import reshuffle as r; r.connect().epoch(0); print('trained'); input(); r.connect().epoch(1)"
     flags = ["--launch-timeout", "12s", "--trust-hashes-for", "1ms"]
-    machine = site.start("a", *flags, command=[sys.executable, "-uc", script])
+    # On up to five cores a worker has two reads under way.
+    few_cores = ["taskset", "--cpu-list", ",".join(map(str, sorted(os.sched_getaffinity(0))[:5]))]
+    machine = site.start("a", *flags, command=[sys.executable, "-uc", script], prefix=few_cores)
     machine.await_line("trained")
     data = ["-P", machine.dir / "run-0/worker/reshuffle.data", "-p", str(machine.nodes()["worker"])]
-    slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=200ms"]
+    slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=400ms"]
     with subprocess.Popen([*slow, *data], stderr=subprocess.PIPE) as strace:
         assert b"attached" in strace.stderr.readline()
         asked_at = time.monotonic()
