@@ -2,6 +2,7 @@
 
 use std::{io, net::IpAddr, sync::Arc};
 
+use reshuffle_list::List;
 use reshuffle_node::Time;
 use reshuffle_wire::access::Role;
 
@@ -49,6 +50,13 @@ impl Connection {
         self.stream.as_ref()?.caller()
     }
 
+    /// As [`Stream::attach`].
+    pub fn attach(&self, list: Arc<List>) {
+        if let Some(stream) = &self.stream {
+            stream.attach(list);
+        }
+    }
+
     /// Writes as much as the stream takes, unless a thread is doing so.
     pub fn flush(&mut self, now: Time) -> io::Result<()> {
         let writer = self.stream.as_ref().and_then(|stream| self.outgoing.writer(stream));
@@ -59,14 +67,14 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use mio::net::UnixStream;
     use reshuffle_wire::message::LENGTH_BYTES;
 
     use super::*;
     use crate::incoming::Buffers;
+    use crate::unix_stream::UnixStream;
 
     fn pair() -> (Connection, Connection) {
-        let (left, right) = UnixStream::pair().unwrap();
+        let [left, right] = <[_; 2]>::from(mio::net::UnixStream::pair().unwrap()).map(UnixStream::new);
         (Connection::accepted(Arc::new(left)), Connection::accepted(Arc::new(right)))
     }
 

@@ -12,8 +12,8 @@ use crate::{
     disk::Disk,
     error::{DiskError, OpenError},
     holdings::Round,
+    record::Description,
     resize::IndexGrowth,
-    space::Extents,
     store::{Store, Verdict},
     tasks::Source,
     verified::Verified,
@@ -22,14 +22,6 @@ use crate::{
 pub struct BlockingStore {
     store: Store,
     disk: Box<dyn Disk>,
-}
-
-/// All that a trainer needs to read and check a sample.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub key: Vec<u8>,
-    pub hash: [u8; 32],
-    pub extents: Extents,
 }
 
 impl BlockingStore {
@@ -82,6 +74,12 @@ impl BlockingStore {
         Ok(self.write()?)
     }
 
+    /// The store must have room for it.
+    pub fn put_verified(&mut self, record: Verified) -> Result<(), Box<dyn Error>> {
+        self.store.put(record, Cohort::OF_ONE, Round::MIN)?;
+        Ok(self.write()?)
+    }
+
     /// Writes what has been placed, and erases the records of what has been removed.
     pub fn write(&mut self) -> Result<(), DiskError> {
         let written = self.store.begin_write_or_erasure().run(&*self.disk);
@@ -106,11 +104,12 @@ impl BlockingStore {
     }
 
     /// Absent if the sample is not held, or its record is damaged, in which case it is dropped.
-    pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Location> {
-        let sample = sample.into();
-        let listed = self.store.begin_list([sample]).run(&*self.disk);
-        let (_, Verdict::Intact(name)) = self.store.finish_list(listed).pop()? else { return None };
-        Some(Location { key: name.key, hash: name.hash, extents: self.store.extents_of(sample)? })
+    pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Description> {
+        let mut task = Default::default();
+        self.store.describe_in(&mut task, sample);
+        let (described, mut descriptions) = task.run(&*self.disk);
+        self.store.finish_describing(described);
+        descriptions.pop()?
     }
 }
 

@@ -1,7 +1,7 @@
 //! Where each held sample lies, and how far it can be trusted. Keys and hashes stay on disk, so most samples
 //! take about 50 bytes here.
 
-use std::{hash::BuildHasher, num::NonZeroU32};
+use std::{hash::BuildHasher, num::NonZeroU32, sync::mpsc};
 
 use hashbrown::HashTable;
 use reshuffle_plan::{Label, RecordId};
@@ -54,6 +54,7 @@ pub(crate) struct Holdings {
     key_bytes: u64,
     extents: u64,
     unverified: usize,
+    watchers: Vec<mpsc::Sender<RecordId>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -179,6 +180,12 @@ impl Holdings {
         self.extents += extents.len() as u64;
     }
 
+    pub fn watch_removals(&mut self) -> mpsc::Receiver<RecordId> {
+        let (watcher, removals) = mpsc::channel();
+        self.watchers.push(watcher);
+        removals
+    }
+
     pub fn remove(&mut self, sample: RecordId) -> Option<Held> {
         let is_its_row = |&number: &u32| self.rows[number as usize].sample == sample;
         let (number, _) = self.row_numbers.find_entry(hash_of(sample), is_its_row).ok()?.remove();
@@ -193,6 +200,7 @@ impl Holdings {
             self.split.remove(&sample);
         }
         self.unverified -= usize::from(held.verified_in.is_none());
+        self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
         self.extents -= held.extents.len() as u64;
         Some(held)

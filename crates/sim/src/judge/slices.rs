@@ -1,12 +1,19 @@
 //! What each worker's slice must be, from a planner that has seen no other epoch and no fault.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    sync::Arc,
+};
 
 use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Portion, PortionId, Scheme, Stream, WorkerIx};
-use reshuffle_wire::control::Goal;
+use reshuffle_plan::{
+    Itinerary, Leg, RecordId, Route, Share,
+    grid::{Dealing, Grid, StepTable},
+};
+use reshuffle_wire::control::{EarlyStart, Goal};
 
 use super::{
-    ensure,
+    Verdict, ensure,
     rest::{self, Dealt, Slice},
 };
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
@@ -39,6 +46,7 @@ impl Slices {
         let key = (portion.id(), members.names().to_vec());
         if !self.known.contains_key(&key) {
             let dealt = match &portion.checkpoint {
+                _ if self.spec.grid.is_some() => self.deal_to_readers(portion, members)?,
                 Some(checkpoint) => {
                     rest::deal(&self.deal(portion.epoch, &checkpoint.first_members())?, checkpoint, members)
                 }
@@ -57,6 +65,114 @@ impl Slices {
         let build = || (members.clone(), reshuffle_plan::scheme(&self.spec, members));
         let (_, planner) = self.planner.get_or_insert_with(build);
         if goal.stream == Stream::Step { planner.arrivals(goal.epoch, worker) } else { Vec::new() }
+    }
+
+    /// What the worker is to hold and to be sent, if its disk has just these records. Only for a job with readers.
+    pub fn share(&self, goal: Goal, members: &Membership, worker: WorkerIx, held: &[RecordId]) -> Share {
+        let route = Route { stream: goal.stream, epoch: goal.epoch, leg: goal.leg };
+        reshuffle_plan::layout(&self.spec, members).share(route, worker, held)
+    }
+
+    /// The worker's samples in each round, sorted. A job without readers has one.
+    pub fn rounds(
+        &mut self,
+        portion: &Portion,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<Vec<Slice>, String> {
+        let (slice, index) = (self.of(portion, members, worker)?, members.index_of(worker));
+        let sorted = |samples: BinaryHeap<_>| samples.into_sorted_vec().into();
+        let Some(index) = index.filter(|_| self.spec.rounds() > 1) else {
+            return Ok(vec![sorted(slice.iter().copied().collect())]);
+        };
+        let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
+        let order = grid.order(portion.epoch);
+        let of_round = |steps: std::ops::Range<u32>| {
+            let drawn = order.slice(dealing.readers(index), steps.start);
+            sorted(drawn.take_while(|it| it.step < steps.end).map(|it| it.sample).collect())
+        };
+        Ok(order.rounds().map(of_round).collect())
+    }
+
+    /// The most of its slice that the worker must hold at once.
+    pub fn bytes_in_hand(
+        &mut self,
+        portion: &Portion,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<u64, String> {
+        let rounds = self.rounds(portion, members, worker)?;
+        Ok(rounds.iter().map(|round| self.corpus.bytes_of(&**round)).max().unwrap_or(0))
+    }
+
+    /// What a worker vouches for when it acknowledges the goal. Of a later round than the first, trainers may have
+    /// discarded any by then, so its samples are judged as they are handed over.
+    pub fn acknowledged(
+        &mut self,
+        portion: &Portion,
+        goal: Goal,
+        members: &Membership,
+        worker: &str,
+    ) -> Result<Slice, String> {
+        let (slice, Leg { round, .. }) = (self.of(portion, members, worker)?, goal.leg);
+        let is_being_read = self.spec.rounds() > 1 && goal.early_start == Some(EarlyStart::Released);
+        if is_being_read || goal.leg < Itinerary::new(&self.spec, goal.epoch).end_of(round) {
+            return Ok(Slice::default());
+        }
+        let of_round =
+            self.rounds(portion, members, worker)?.into_iter().nth(round as usize).unwrap_or_default();
+        Ok(slice.iter().copied().filter(|sample| of_round.binary_search(sample).is_ok()).collect())
+    }
+
+    /// A slice as the unit of this worker's disk.
+    pub fn unit_bytes(&self, members: &Membership, worker: &str) -> f64 {
+        match self.spec.grid.as_ref().zip(members.index_of(worker)) {
+            Some((grid, worker)) => {
+                let readers = Dealing::new(&self.spec, members).readers(worker).len();
+                self.spec.epoch_bytes() as f64 * readers as f64 / f64::from(grid.readers)
+            }
+            None => self.spec.epoch_bytes() as f64 / f64::from(members.count()),
+        }
+    }
+
+    /// Trainers must find each sample of the slice at the step and the reader that draw it.
+    pub fn check_steps(&self, epoch: Epoch, table: Option<&StepTable>, slice: &Slice) -> Verdict {
+        ensure!(
+            table.is_some() == self.spec.grid.is_some(),
+            "promise 1: just the jobs with readers have steps"
+        );
+        let Some(StepTable { readers, steps, holes, .. }) = table else { return Ok(()) };
+        let (grid, width) = (Grid::new(&self.spec), readers.len() as u64);
+        let (order, cells) =
+            (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
+        let draw = |cell: u64| order.draw(readers[(cell % width) as usize], (cell / width) as u32);
+        let listed = cells.filter(|cell| !holes.contains(cell)).map(|cell| draw(cell).map(|it| it.sample));
+        ensure!(
+            listed.eq(slice.iter().copied().map(Some)),
+            "promise 1: the steps {table:?} are not the slice's"
+        );
+        Ok(())
+    }
+
+    /// Goes through the whole job's draws, which know no membership, and hands each to its reader's worker.
+    fn deal_to_readers(&self, portion: &Portion, members: &Membership) -> Result<Dealt, String> {
+        let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
+        let (order, readers) = (grid.order(portion.epoch), Vec::from_iter(0..grid.readers()));
+        let (mut slices, mut uses) = (vec![Vec::new(); members.names().len()], BTreeSet::new());
+        for drawn in order.slice(&readers, 0) {
+            ensure!(uses.insert((drawn.sample, drawn.tick)), "promise 1: {drawn:?} is drawn twice in a pass");
+            if drawn.step >= portion.first_step() {
+                slices[dealing.worker(drawn.reader) as usize].push(drawn.sample);
+            }
+        }
+        let is_one_pass = self.spec.grid.as_ref().is_some_and(|grid| grid.sources.is_empty());
+        ensure!(
+            !is_one_pass || uses.iter().map(|it| it.0).eq(0..self.spec.sizes.samples()),
+            "promise 1: epoch {} does not draw the whole corpus",
+            portion.epoch
+        );
+        let samples = grid.readers() * order.steps().saturating_sub(portion.first_step());
+        Ok(Dealt { slices: slices.into_iter().map(Slice::from).collect(), samples, padded: Vec::new() })
     }
 
     fn deal(&self, epoch: Epoch, members: &Membership) -> Result<Vec<Slice>, String> {

@@ -11,8 +11,9 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_list::List;
 use reshuffle_node::{HEARTBEAT, Time};
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Stream, Wanted};
+use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Share, Stream, Wanted};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
@@ -32,6 +33,7 @@ use super::{
 use crate::{
     clients::Folder,
     launcher::Wish,
+    lists::entry_in,
     network::{End, Host},
     scenario::{FaultMix, Scenario, WorkerSetup},
 };
@@ -44,6 +46,11 @@ pub struct WorkerWatch {
     name: String,
     setup: WorkerSetup,
     fault_mix: FaultMix,
+    /// Its samples have one size, and nothing harms its disk.
+    has_room_for_its_records: bool,
+    /// Its slices then arrive while they are read, as after an early start.
+    has_rounds: bool,
+    is_one_pass: bool,
     pub disk: DiskWatch,
     lease_file: Arc<AtomicU64>,
     /// The release that each lease has stood for.
@@ -81,7 +88,6 @@ struct Knowledge {
     handed_over: Option<Release>,
     /// The release of the answer that is being checked, and its samples.
     served: (Option<Release>, Rc<[SampleId]>),
-    readable: Rc<[SampleId]>,
     readable_bytes: u64,
     /// The size of the slice that was readable before that.
     earlier_bytes: u64,
@@ -106,7 +112,9 @@ struct Knowledge {
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
-    requests: BTreeMap<End, (Request, usize)>,
+    requests: BTreeMap<End, Request>,
+    /// The list that goes with the next answer.
+    attached: Option<Arc<List>>,
 }
 
 impl WorkerWatch {
@@ -119,6 +127,10 @@ impl WorkerWatch {
             name,
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
+            has_room_for_its_records: scenario.fault_mix != FaultMix::Random
+                && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
+            has_rounds: scenario.spec.rounds() > 1,
+            is_one_pass: scenario.is_one_pass(),
             disk,
             lease_file: folder.lease.clone(),
             leases,
@@ -168,13 +180,12 @@ impl WorkerWatch {
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
         if let Some(release) = release {
-            let slice = slices.of(&release.portion(), &release.members, &self.name)?;
-            let earlier = mem::replace(&mut known.readable, slice);
-            known.readable_bytes = slices.corpus.bytes_of(&*known.readable);
+            let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
+            let earlier_bytes = mem::replace(&mut known.readable_bytes, bytes);
             let last = known.release.replace(release.clone());
             is_new_release = last.as_ref() != Some(&release);
             if is_new_release {
-                known.earlier_bytes = slices.corpus.bytes_of(&*earlier);
+                known.earlier_bytes = earlier_bytes;
                 let follows =
                     |held: &Release| held.serial < release.serial && release.members.contains(&self.name);
                 let held = known.held_over.take().or(last.map(|last| (last, known.earlier_bytes)));
@@ -201,23 +212,33 @@ impl WorkerWatch {
         let (goal, known) = (self.process.goal, &mut self.process);
         let Some(roster) = &known.roster else { return Ok(()) };
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
-        let spare_bytes = spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count());
-        let budget = |slice_bytes| {
-            self.setup.disk_bytes.unwrap_or(slice_bytes + known.validation_bytes + spare_bytes as u64)
+        let spare_bytes = match slices.spec.grid {
+            // A product that is whole may be rounded either way.
+            Some(_) => spare * slices.unit_bytes(roster, &self.name) + 1e-3,
+            None => spare * slices.spec.sizes.bytes() as f64 / f64::from(roster.count()),
+        };
+        let two_rounds_bytes = 2.0 * slices.unit_bytes(roster, &self.name) / f64::from(slices.spec.rounds());
+        let budget = |in_hand_bytes: u64| {
+            let bytes = match self.has_rounds {
+                true => in_hand_bytes.max((two_rounds_bytes + spare_bytes) as u64),
+                false => in_hand_bytes + spare_bytes as u64,
+            };
+            self.setup.disk_bytes.unwrap_or(bytes + known.validation_bytes)
         };
         let held_bytes = known.held_over.as_ref().map_or(0, |&(_, bytes)| bytes);
         let readable_bytes = known.readable_bytes.max(held_bytes);
-        if let Some(coming) = &known.coming_portion {
-            known.coming = slices.of(coming, roster, &self.name)?;
-            known.coming_bytes = slices.corpus.bytes_of(&*known.coming);
+        if let Some((coming, to_reach)) = known.coming_portion.as_ref().zip(goal) {
+            known.coming = slices.acknowledged(coming, to_reach, roster, &self.name)?;
+            known.coming_bytes = slices.bytes_in_hand(coming, roster, &self.name)?;
             let resumes_again = coming.checkpoint.is_some()
+                && !self.has_rounds
                 && known
                     .release
                     .iter()
                     .chain(known.held_over.iter().map(|it| &it.0))
                     .any(|it| it.checkpoint.is_some());
             let least_bytes =
-                if resumes_again { slices.spec.sizes.bytes() / u64::from(roster.count()) } else { 0 };
+                if resumes_again { slices.spec.epoch_bytes() / u64::from(roster.count()) } else { 0 };
             // In an exchange that goes on after its release, the outgoing slice is still the one before.
             let is_passing_on = goal.is_some_and(|it| {
                 it.stream == Stream::Exchange && it.early_start == Some(EarlyStart::Released)
@@ -334,10 +355,10 @@ impl WorkerWatch {
         Ok(())
     }
 
-    /// Under faults a receipt may also stand for a sample that has been left to the senders.
+    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that has been left to the senders.
     pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
         match message {
-            ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None => {
+            ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None && self.is_one_pass => {
                 self.disk.check_durable(samples.iter().copied(), "gave a receipt for")
             }
             _ => Ok(()),
@@ -372,6 +393,9 @@ impl WorkerWatch {
             return Err(format!("{name} has needs but no goal"));
         };
         let index = roster.index_of(name).ok_or("a worker that is no member has needs")?;
+        if slices.spec.grid.is_some() {
+            return self.check_records(goal, slices.share(goal, roster, index, &self.disk.durable_records()));
+        }
         let arrivals = slices.arrivals(goal, roster, index);
         // Under faults a sample can be lost or pushed out, and be wanted again for good reason.
         if self.fault_mix == FaultMix::MasterCrashes {
@@ -385,6 +409,17 @@ impl WorkerWatch {
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
         self.check_side_information(&arrivals, needs)
+    }
+
+    /// Where no disk has a fault or lacks room, what is durable must be enough to decode the whole coming slice.
+    fn check_records(&self, goal: Goal, from_durable: Share) -> Verdict {
+        if goal.stream != Stream::Step || !self.has_room_for_its_records {
+            return Ok(());
+        }
+        let decoded =
+            BTreeSet::from_iter(from_durable.arrivals.iter().flat_map(|it| it.wants.iter().copied()));
+        let others = from_durable.slice().filter(|&sample| !decoded.contains(&sample.into()));
+        self.disk.check_durable(others, "has no durable records from which to decode")
     }
 
     fn check_side_information(&mut self, arrivals: &[Arrival], needs: &Needs) -> Verdict {
@@ -401,7 +436,7 @@ impl WorkerWatch {
             return self.heard_holding(holding, slices);
         }
         let for_training =
-            self.process.requests.iter().filter(|(_, (it, _))| !matches!(it, Request::Validation(_)));
+            self.process.requests.iter().filter(|(_, it)| !matches!(it, Request::Validation(_)));
         let mut later = for_training.filter(|(end, _)| end.peer == at.peer && **end > at);
         if let (Request::Epoch { rank, early_start, .. }, None) = (&request, later.next()) {
             self.process.early_ranks.extend(early_start.map(|_| rank.index));
@@ -421,7 +456,7 @@ impl WorkerWatch {
             known.reading_ranks.remove(&rank.index);
         }
         known.follow_the_ranks(self.setup.ranks);
-        known.requests.insert(at, (request, 0));
+        known.requests.insert(at, request);
         Ok(())
     }
 
@@ -432,8 +467,8 @@ impl WorkerWatch {
         if has_left || (known.knows_its_readers && !is_later) || Some(&release) == known.release.as_ref() {
             return Ok(());
         }
-        let samples = slices.of(&release.portion(), &release.members, &self.name)?;
-        known.held_over = Some((release, slices.corpus.bytes_of(&*samples)));
+        let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
+        known.held_over = Some((release, bytes));
         self.set_budget(true, slices)
     }
 
@@ -462,8 +497,14 @@ impl WorkerWatch {
         Ok(())
     }
 
+    pub fn attached(&mut self, list: Arc<List>) {
+        self.process.attached = Some(list);
+    }
+
     pub fn answered(&mut self, from: End, response: &Response, slices: &mut Slices) -> Verdict {
-        let (request, listed) = self.process.requests.get(&from).cloned().ok_or("an answer to no request")?;
+        let list = self.process.attached.take();
+        let listed = |position| list.as_ref().and_then(|list| entry_in(list, position));
+        let request = self.process.requests.get(&from).cloned().ok_or("an answer to no request")?;
         match (response, lease_of(&request)) {
             (Response::Slice(header), _) if !header.is_validation() => {
                 let leased = self.leases.get(&header.lease).cloned();
@@ -482,7 +523,7 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
             }
-            (Response::Entries(_) | Response::Located(_), Some(lease)) => {
+            (Response::Listed(_) | Response::Located(_), Some(lease)) => {
                 let leased = self.leases.get(&lease).cloned();
                 self.serves(|it| Some(it) == leased.as_ref(), slices)?;
             }
@@ -494,22 +535,30 @@ impl WorkerWatch {
         let (known, name) = (&self.process, &self.name);
         match (response, &request) {
             (_, Request::Validation(request)) => {
-                self.process.validation.answered(from, request, response, &self.disk, slices)?
+                self.process.validation.answered(from, request, response, listed, &self.disk, slices)?
             }
             (Response::Waiting(_), _) => {}
-            (Response::Slice(header), _) => self.check_header(header, &request, slices)?,
-            (Response::Entries(page), Request::Await { position, .. }) => {
-                ensure!(!page.is_empty() && !page.contains(&None), "{name} answered {request:?} with a gap");
-                self.check_entries(*position as usize, page, &request, slices)?;
+            (Response::Slice(header), _) => {
+                self.check_header(header, &request, slices)?;
+                self.check_entries(
+                    0,
+                    &Vec::from_iter((0..header.count as usize).map(listed)),
+                    &request,
+                    slices,
+                )?;
             }
-            (Response::Entries(entries), _) => {
-                self.check_entries(listed, entries, &request, slices)?;
-                self.process.requests.insert(from, (request, listed + entries.len()));
+            (Response::Listed(entry), Request::Await { position, .. }) => {
+                self.check_entries(*position as usize, &[Some(entry.clone())], &request, slices)?;
+                let (known, name) = (&self.process, &self.name);
+                let from_there = (*position as usize..known.served.1.len()).map(listed);
+                let entries = Vec::from_iter(from_there.take_while(Option::is_some));
+                ensure!(!entries.is_empty(), "{name} answered {request:?} with a gap");
+                self.check_entries(*position as usize, &entries, &request, slices)?;
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
                 ensure!(
-                    self.may_lose_samples() || self.was_discarded(*position as usize),
+                    self.may_lose_samples() || self.has_rounds || self.was_discarded(*position as usize),
                     "barrier: {} let go of position {position}, which no trainer had discarded",
                     self.name
                 );
@@ -563,6 +612,7 @@ impl WorkerWatch {
             header.count as usize == known.served.1.len(),
             "promise 1: {name}'s slice has the wrong length"
         );
+        slices.check_steps(release.epoch, header.steps.as_ref(), &known.served.1)?;
         if let Some(rest) = &header.rest {
             let expected = slices.dealt(&release.portion(), &release.members)?;
             let is_padding = release.members.index_of(name).is_some_and(|it| expected.padded.contains(&it));
@@ -584,7 +634,7 @@ impl WorkerWatch {
     }
 
     fn may_have_started_early(&self) -> bool {
-        self.setup.early_ranks > 0
+        self.setup.early_ranks > 0 || self.has_rounds
     }
 
     /// Otherwise no worker restarts, no disk fails and no trainer goes back.
@@ -595,6 +645,7 @@ impl WorkerWatch {
     /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
     fn may_leave_out(&self, position: usize, request: &Request) -> bool {
         match self.may_lose_samples() {
+            _ if self.has_rounds => true,
             true => may_lack_samples(request) || self.was_discarded(position),
             false => may_lack_samples(request) && self.may_have_started_early(),
         }
@@ -633,7 +684,7 @@ impl WorkerWatch {
         let sample = *self.process.served.1.get(position).ok_or("promise 1: an entry beyond the slice")?;
         let label = slices.corpus.label_of(sample);
         ensure!(
-            (&entry.key, entry.hash) == (&label.key, label.hash),
+            (&entry.key, entry.hash, entry.size) == (&label.key, label.hash, label.size),
             "promise 1: position {position} of {name}'s slice is not sample {sample}"
         );
         let is_second_try = matches!(request, Request::Locate { .. });
@@ -641,7 +692,7 @@ impl WorkerWatch {
             // A restarted worker lists its slice at once. Only when a trainer asks again must it have looked.
             Some(_) if !is_second_try && self.disk.was_damaged_at_the_start(sample) => Ok(()),
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
-            None if may_lack_samples(request) => Ok(()),
+            None if may_lack_samples(request) || self.has_rounds && !is_second_try => Ok(()),
             None if !is_second_try && self.was_discarded(position) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
