@@ -22,7 +22,14 @@ from torch.nn import functional
 
 WORKERS, BATCH, STEPS, EPOCHS = 48, 8, 2, 100
 SAMPLES = WORKERS * BATCH * STEPS
-SHUFFLES = ["independent", "ring", "grid", "grid, 2 rounds", "never, dealt at random", "never, dealt by class"]
+SHUFFLES = [
+    "independent",
+    "ring",
+    "grid",
+    "grid, 2 rounds",
+    "never, dealt at random",
+    "never, dealt by class",
+]
 ROOT = Path(__file__).resolve().parent.parent
 
 
