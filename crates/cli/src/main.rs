@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod commands;
+mod keys;
 mod network_check;
 mod run_argument;
 #[cfg(test)]
@@ -17,7 +18,10 @@ use clap::{
 };
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 use reshuffle_launch as launch;
-use reshuffle_program::{REFUSED, host, logging, settings};
+use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, settings};
+
+#[global_allocator]
+static ALLOCATOR: HugePages = HugePages;
 
 /// The exit code for a change of membership that may last or not.
 const UNCONFIRMED: u8 = 1;
@@ -51,6 +55,8 @@ enum Command {
     Report(commands::report::Args),
     /// Change the membership of epochs not yet released
     Members(members::Args),
+    /// Add samples to a running job that has readers, or drop some
+    Corpus(Box<commands::corpus::Args>),
     /// Print a slice's keys in training order, with no node running
     Slice(slice::Args),
     /// Build a corpus's manifest ahead of time, or bring it up to date
@@ -131,6 +137,7 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Status(args) => status::run(args),
         Command::Report(args) => commands::report::run(args),
         Command::Members(args) => members::run(args),
+        Command::Corpus(args) => commands::corpus::run(*args),
         Command::Slice(args) => slice::run(args),
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),

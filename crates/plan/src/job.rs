@@ -82,6 +82,22 @@ impl JobSpec {
         round_bytes.saturating_add(self.sizes.validation_bytes() / u64::from(workers))
     }
 
+    /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
+    pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
+        let samples = self.sizes.samples();
+        let readers = self.grid.as_ref().map_or(GridSpec::advised_readers(samples, workers), |it| it.readers);
+        let (own, steps) = (readers.div_ceil(workers), samples.div_ceil(readers.into()));
+        let room = disk_bytes.saturating_sub(self.sizes.ample_validation_part(workers));
+        let slices = room as f64 / self.epoch_bytes().max(1) as f64 * f64::from(readers) / f64::from(own);
+        let rounds = (2.0 / slices).ceil().max(3.0);
+        let holds_a_step = room / u64::from(own) >= self.sizes.largest();
+        if rounds > steps.min(GridSpec::MAX_ROUNDS.into()) as f64 || !holds_a_step {
+            return String::new();
+        }
+        let spare = ((slices - 2.0 / rounds) * 100.0).floor().max(0.0) / 100.0;
+        format!("; or begin a job with --readers {readers} --rounds {rounds} --spare {spare}")
+    }
+
     /// One worker's spare. The layouts and the budget that they must fit both go by this.
     pub(crate) fn spare_bytes(&self, workers: u32) -> u64 {
         (self.spare * self.epoch_bytes() as f64 / f64::from(workers)) as u64

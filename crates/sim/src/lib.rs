@@ -27,6 +27,7 @@ mod judge;
 mod launcher;
 mod launches;
 mod ledger;
+mod lists;
 mod masters;
 mod network;
 mod operator;

@@ -91,6 +91,7 @@ impl Victim {
             data: "data".into(),
             lease: "lease".into(),
             write_lease: Arc::new(|_| true),
+            new_list: |len| Ok(reshuffle_list::List::private(len)),
             has_had_a_slice: Arc::new(|_| false),
         };
         let (identity, masters) =

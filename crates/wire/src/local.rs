@@ -2,8 +2,10 @@
 //!
 //! Sample bytes do not pass through the socket. The worker says where they lie in its data file, and
 //! the trainer reads and hashes them itself, so a stale or damaged location is noticed, never believed.
+//! It says so in the slice's list, which all trainers map. Its descriptor comes with `Slice`, `Listed` and `Located`.
+//! A trainer that gets no descriptor asks for each entry, which is slower and still right.
 //!
-//! Any change to these messages or to the lease file needs a new [version](crate::version::TRAINERS).
+//! Any change to these messages, the list or the lease file needs a new [version](crate::version::TRAINERS).
 
 use std::{path::PathBuf, time::Duration};
 
@@ -52,14 +54,11 @@ pub enum Request {
     Discard { lease: Lease, positions: Vec<u32> },
     /// Answered by `Identity`.
     Identify,
-    /// The entry at this position was not listed. Answered, once its sample has arrived, by one `Entries` from
-    /// that position on with no gap; or by `Refused`; by `Waiting` meanwhile.
+    /// This position is not in the list yet. Answered by `Listed` once its sample has arrived, or by `Refused`; by
+    /// `Waiting` meanwhile.
     Await { lease: Lease, position: u32 },
     /// This has no bearing on the barrier or on the released slice.
     Validation(ValidationRequest),
-    /// Asks for the next `Entries` of the `Slice` that this connection has brought. If that is out of date, the
-    /// worker hangs up.
-    NextPage,
     /// Said to a worker that has restarted, unasked and before any other request. Not answered.
     Holding(Holding),
 }
@@ -93,10 +92,9 @@ pub struct LocalRank {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     Waiting(Progress),
-    /// Followed by the first `Entries`, unless it is empty. `NextPage` brings more, in training order, up to `count`.
+    /// Its list lacks the samples that have yet to arrive, since a key comes only with its bytes.
     Slice(SliceHeader),
-    /// An entry is absent while its sample has yet to arrive, since a key comes only with its bytes.
-    Entries(Vec<Option<Entry>>),
+    Listed(Entry),
     Located(Entry),
     Refused(Refusal),
     /// `job` is absent until the worker has heard from a master.
@@ -138,6 +136,8 @@ pub struct SliceHeader {
     /// Of its release.
     pub serial: u64,
     pub epoch: Epoch,
+    /// Nodes count so many more.
+    pub epoch_offset: Epoch,
     pub members: Membership,
     pub worker: String,
     pub count: u32,
@@ -178,6 +178,7 @@ impl SliceHeader {
 
     pub fn release(&self) -> Release {
         let Portion { epoch, checkpoint } = self.portion();
+        let epoch = epoch.wrapping_add(self.epoch_offset);
         Release { serial: self.serial, epoch, checkpoint, members: self.members.clone() }
     }
 
@@ -201,6 +202,10 @@ pub struct Entry {
     /// The sample's path inside the corpus. Bytes, because file names need not be UTF-8.
     pub key: Vec<u8>,
     pub hash: [u8; 32],
+    /// As it is stored.
+    pub size: u64,
+    /// After decompression, if the worker knows it.
+    pub original_size: Option<u64>,
     /// (offset, length) in the data file; the sample is their concatenation. Absent while the worker
     /// has no copy, in which case `Locate` fetches one.
     pub extents: Option<SmallVec<[(u64, u64); 1]>>,

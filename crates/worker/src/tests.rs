@@ -103,6 +103,7 @@ impl Stage {
                 data,
                 lease,
                 write_lease: Arc::new(|_| true),
+                new_list: |len| Ok(reshuffle_list::List::private(len)),
                 has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,
@@ -283,11 +284,12 @@ fn a_restarted_worker_serves_its_slice_before_it_has_verified_it_but_is_not_read
     stage.welcome();
     stage.release_epoch_7(to_epoch_8());
     stage.ask_for(7);
-    let listed = stage.sent_on(TRAINER).map(|body| message::decode(body).unwrap()).last();
-    let Some(Response::Entries(entries)) = listed else { panic!("it answers {listed:?}") };
+    assert!(matches!(stage.first_answer(TRAINER), Some(Response::Slice(it)) if it.count == SAMPLES));
+    let attached =
+        |action: &Action| if let Action::Attach { list, .. } = action { Some(list.clone()) } else { None };
+    let list = stage.out.actions.iter().find_map(attached).unwrap();
     assert!(
-        entries.len() == SAMPLES as usize
-            && entries.iter().all(|entry| entry.as_ref().is_some_and(|it| it.extents.is_some()))
+        (0..SAMPLES as usize).all(|position| list.with_entry(position, |it| it.is_readable) == Some(true))
     );
     assert_eq!(stage.last_report().progress.unwrap().ready, None);
 
@@ -518,7 +520,7 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
     stage.direct(None, release, None);
     assert_eq!(stage.last_report().asking, None);
     let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
-    assert!(matches!(last_answer(TRAINER), Some(Response::Entries(_))));
+    assert!(matches!(last_answer(TRAINER), Some(Response::Slice(_))));
     assert_eq!(last_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
 }
 

@@ -549,13 +549,13 @@ class Dataset(WorkerDataset[T]):
         place = part.epoch, part.checkpoint, start
         self._checks.check_one_epoch(fetch, place)
         self._last_read = place
-        own, keys = self._positions_to_read(part, start), part.keys
+        own = self._positions_to_read(part, start)
         remaining = range(start, len(own))
         positions = [own.position(remaining[index]) for index in indices]
         self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
-        # Transform each sample before reading the next, which then reuses its memory. A whole batch's bytes
+        # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items = [self._checked_item(keys[position], part[position]) for position in positions]
+        items = [self._checked_item(*item) for run in part._read_in_runs(positions) for item in run]
         if self._discards:
             self._discards.add(part, filter(own.is_read_once, positions))
         return items

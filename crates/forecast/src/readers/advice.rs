@@ -8,10 +8,6 @@ use reshuffle_plan::{
 use super::plan_epochs;
 use crate::{Caveat, Job, Transport, Warning, forecast};
 
-/// With fewer steps in an epoch, much of a lot is left over for lean shapes.
-const AMPLE_STEPS: u64 = 120;
-/// So many divide among a machine's ranks, and keep a step nearly even when a machine is lost.
-const READERS_A_WORKER: u64 = 8;
 /// `ring` is forecast on a copy of the job that has so many samples, or ample steps if that is more.
 const SAMPLES_OF_A_COPY: u64 = 100_000;
 const EPOCHS: u32 = 4;
@@ -21,12 +17,6 @@ const MAX_PLANNED_COST: f64 = 0.45;
 const LEAST_STEPS: u32 = 20;
 const LEAST_BANDS_A_ROUND: f64 = 20.0;
 
-/// The same number for each worker: eight, unless that leaves an epoch too few steps.
-pub fn advised_readers(samples: u64, workers: u32) -> u32 {
-    let each = (samples / AMPLE_STEPS / u64::from(workers)).clamp(1, READERS_A_WORKER);
-    (workers << each.ilog2()).max((samples.div_ceil(GridSpec::MAX_STEPS) as u32).next_multiple_of(workers))
-}
-
 /// About what an epoch would cost under `ring`, with no readers. `None` if `ring` cannot run the job.
 pub fn ring_link_bytes(job: &Job) -> Option<u64> {
     let (sizes, settings) = (&job.spec.sizes, job.spec.grid.as_ref()?);
@@ -34,7 +24,7 @@ pub fn ring_link_bytes(job: &Job) -> Option<u64> {
     if settings.rounds > 1 || !settings.sources.is_empty() {
         return None;
     }
-    let kept = all.min(SAMPLES_OF_A_COPY.max(AMPLE_STEPS * u64::from(job.members.count())));
+    let kept = all.min(SAMPLES_OF_A_COPY.max(GridSpec::AMPLE_STEPS * u64::from(job.members.count())));
     let mean = |index| {
         let (first, end) = (index * all / kept, (index + 1) * all / kept);
         if kept == all { job.size(index) } else { sizes.estimate_range(first..end) / (end - first) }

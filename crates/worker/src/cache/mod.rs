@@ -22,22 +22,26 @@ mod allowance;
 mod backlog;
 mod checks;
 mod contents;
+mod erasure;
 mod pipeline;
 mod reservation;
 mod syncs;
 #[cfg(test)]
 pub(super) mod tests;
 
-use std::time::Duration;
+use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
     Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
-use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
+use reshuffle_store::{Store, Verdict, tasks::Described};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
 
-use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
+use self::{
+    backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
+    syncs::Syncs,
+};
 use super::tasks::{ArrivedBlock, BlockBytes};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
@@ -54,6 +58,7 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    erasure: Erasure,
     plans: u64,
 }
 
@@ -100,6 +105,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            erasure: Erasure::default(),
             plans: 0,
         }
     }
@@ -146,9 +152,11 @@ impl SampleCache {
             Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
             Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
-        let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         // The old plan goes first, so that the two never take memory together.
         contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
+        let (mut held, pinned) =
+            (Vec::from_iter(contents.store.samples()), new_slice.iter().chain(&still_pinned).copied());
+        contents.store.remove_all(&new.share.take_useless(&mut held, pinned.clone(), &contents.sizes));
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);
@@ -171,11 +179,8 @@ impl SampleCache {
             "the plan and the store disagree"
         );
         contents.note_shortage();
-        tracing::debug!(
-            freed = to_remove.len(),
-            budget_bytes = contents.plan.budget_bytes(),
-            "a new disk plan"
-        );
+        tracing::debug!(budget_bytes = contents.plan.budget_bytes(), "a new disk plan");
+        self.syncs.begin_plan();
         self.reservation.begin_plan(contents);
         self.checks.schedule(now, contents);
     }
@@ -337,18 +342,22 @@ impl SampleCache {
         self.is_being_read = is_being_read;
     }
 
-    /// The names that were read. Drops the samples whose records have gone bad.
-    pub fn finish_list(&mut self, listed: Listed) -> Vec<(SampleId, Name)> {
-        let mut names = Vec::new();
-        for (sample, verdict) in self.contents.store.finish_list(listed) {
+    /// For each sample, whether the copy that was described is still held. Drops those whose records have gone bad.
+    pub fn finish_describing(&mut self, described: Described) -> Vec<bool> {
+        let verdicts = self.contents.store.finish_describing(described);
+        for &(sample, ref verdict) in &verdicts {
             match verdict {
-                Verdict::Intact(name) => names.extend(sample.sample().map(|sample| (sample, name))),
                 Verdict::Damaged => self.contents.lose_damaged(sample),
                 Verdict::Unreadable(_) => self.checks.check_urgently(sample),
-                Verdict::Outdated => {}
+                Verdict::Intact(()) | Verdict::Outdated => {}
             }
         }
-        names
+        verdicts.iter().map(|(_, verdict)| *verdict == Verdict::Intact(())).collect()
+    }
+
+    /// As [`Store::watch_departures`].
+    pub fn watch_departures(&mut self) -> Receiver<RecordId> {
+        self.contents.store.watch_departures()
     }
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
@@ -364,6 +373,9 @@ impl SampleCache {
     /// What to tell the master. Only side information that is verified and durable counts as held.
     pub fn needs(&self) -> Needs {
         let store = self.store();
+        if store.is_all_durable() && !store.has_unverified() && store.drafts().next().is_none() {
+            return self.plan().needs_given(|record| self.plan().holds(record));
+        }
         self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
     }
 
@@ -371,7 +383,11 @@ impl SampleCache {
     pub fn verified_until(&self) -> u32 {
         let store = self.store();
         let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
-        let first = self.plan().side_information().find(|&(_, sample)| is_unverified(sample));
+        let first = self
+            .plan()
+            .side_information()
+            .take_while(|_| store.has_unverified())
+            .find(|&(_, sample)| is_unverified(sample));
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }
 

@@ -11,7 +11,7 @@ use reshuffle_plan::{
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
 
-use crate::trainers::Repeats;
+use crate::{heritage::Heritage, trainers::Repeats};
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,14 +32,19 @@ pub struct Target {
 /// What makes the next plan quick.
 #[derive(Default)]
 pub struct Planner {
+    /// What the others were worked out for.
+    spec: Option<JobSpec>,
     /// The layout of the last membership that was planned for. It remembers where it was.
     layout: Option<(Membership, Box<dyn Layout>)>,
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
     rest: Option<(Portion, Membership, SlicePlan)>,
+    /// Likewise, of the last goal.
+    coming: Option<(Portion, Membership, SlicePlan)>,
 }
 
 pub struct PlanTask {
     pub spec: JobSpec,
+    pub heritage: Option<Heritage>,
     pub worker: String,
     pub memory: Memory,
     pub disk: DiskLimit,
@@ -59,6 +64,8 @@ pub struct PlanOutcome {
 pub struct EpochPlan {
     /// This worker's slice of the release. Absent if it has none.
     pub released: Option<SlicePlan>,
+    /// Its slice of the goal, in training order, so that it can be listed before its release.
+    pub coming: Option<Arc<[SampleId]>>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
@@ -138,14 +145,22 @@ impl SlicePlan {
 
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
-        let released = self.released.take().or_else(|| self.released_slice());
+        let (latest, serial_of) =
+            (self.spec.clone(), |it: &Option<Release>| it.as_ref().map_or(0, |it| it.serial));
+        let released = self.released.take().or_else(|| {
+            self.go_by(&latest, serial_of(&self.target.readable));
+            self.released_slice()
+        });
+        self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         let mut share = self.share();
+        let coming = share.is_ok().then(|| self.coming_slice()).flatten();
         let budget = self.budget();
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
         let plan = EpochPlan {
             first_later_position: self.first_later_position(released.as_ref()),
             released,
+            coming,
             share,
             budget,
             newcomers,
@@ -153,6 +168,14 @@ impl PlanTask {
             validation: self.validation(),
         };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    /// Turns to the settings that the release with this serial has.
+    fn go_by(&mut self, latest: &JobSpec, serial: u64) {
+        self.spec = latest.as_of(serial).into_owned();
+        if self.planner.spec.as_ref() != Some(&self.spec) {
+            self.planner = Planner { spec: Some(self.spec.clone()), ..Planner::default() };
+        }
     }
 
     fn newcomers(&self, released: Option<&SlicePlan>, share: Option<&Share>) -> Vec<SampleId> {
@@ -193,18 +216,18 @@ impl PlanTask {
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
     fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
-        let Target {
-            origin: Some(release),
-            members,
-            goal: Some((portion, Stream::Exchange)),
-            is_filling,
-            leg,
-            ..
-        } = &self.target
+        let Target { origin, members, goal: Some((portion, Stream::Exchange)), is_filling, leg, .. } =
+            &self.target
         else {
             return None;
         };
-        let layout = self.planner.layout_for(&self.spec, &release.members);
+        let heritage = self.heritage.as_ref().filter(|_| origin.is_none());
+        let release = origin.as_ref().or(heritage.map(|it| &it.release))?;
+        let mut inherited = heritage.map(|it| reshuffle_plan::layout(&it.spec, &release.members));
+        let layout = match &mut inherited {
+            Some(layout) => &mut **layout,
+            None => self.planner.layout_for(&self.spec, &release.members),
+        };
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         let last_round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
         let last_leg = last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END });
@@ -246,14 +269,31 @@ impl PlanTask {
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {
-        let release @ Release { epoch, members, .. } = self.target.readable.as_ref()?;
+        let release = self.target.readable.clone()?;
+        self.slice_of(&release.portion(), &release.members)
+    }
+
+    fn coming_slice(&mut self) -> Option<Arc<[SampleId]>> {
+        let (portion, _) = self.target.goal.clone().filter(|_| !self.target.is_filling)?;
+        let members = self.target.members.clone();
+        let slice = self.slice_of(&portion, &members)?;
+        let (.., slice) = self.planner.coming.insert((portion, members, slice));
+        Some(slice.samples.clone())
+    }
+
+    fn slice_of(&mut self, portion: &Portion, members: &Membership) -> Option<SlicePlan> {
+        if let Some((of, among, slice)) = &self.planner.coming
+            && (of, among) == (portion, members)
+        {
+            return Some(slice.clone());
+        }
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;
-        if self.spec.grid.is_some() && release.checkpoint.is_none() {
-            return Some(SlicePlan::of_readers(&self.spec, &release.portion(), members, worker));
+        if self.spec.grid.is_some() && portion.checkpoint.is_none() {
+            return Some(SlicePlan::of_readers(&self.spec, portion, members, worker));
         }
-        self.planner.slice_of_rest(&self.spec, &release.portion(), members, worker).or_else(|| {
-            let samples = self.planner.layout_for(&self.spec, members).slice(*epoch, worker).into();
+        self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
+            let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
             Some(SlicePlan { samples, rest: None, steps: None, repeats: Arc::default() })
         })
     }
