@@ -202,9 +202,15 @@ impl LinkQueue {
     /// Takes back a transmission that has had its turn. Parity goes on at once, since an end waits behind it.
     pub fn resume(&mut self, transmission: Box<Transmission>, workers: usize) {
         match transmission.chunk {
-            Some(_) => self
-                .others
-                .insert(transmission.blocks_taking_turns(workers) - 1, Content::Multicast(transmission)),
+            Some(_) => {
+                // All that have begun get equal turns, since a worker gives up on a block that many others overtake.
+                let has_begun = |it: &Content| matches!(it, Content::Multicast(it) if it.route.is_some());
+                let last_begun =
+                    self.others.entries.iter().take(BLOCKS_TAKING_TURNS - 1).rposition(has_begun);
+                let place =
+                    last_begun.map_or(0, |at| at + 1).max(transmission.blocks_taking_turns(workers) - 1);
+                self.others.insert(place, Content::Multicast(transmission));
+            }
             None => self.repairs.insert(0, Content::Multicast(transmission)),
         }
         self.has_fallen_idle = false;
