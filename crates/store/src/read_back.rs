@@ -38,6 +38,14 @@ impl<'a> DeviceReader<'a> {
 
     /// Bytes beyond the file's end do not have the hash.
     pub fn has_hash(&mut self, extents: &[(u64, u64)], hash: &[u8; 32]) -> io::Result<bool> {
+        if let &[(offset, len)] = extents
+            && len < READ_BYTES / 4
+        {
+            let bytes = self.start_of(offset..offset + len, true)?;
+            if bytes.len() as u64 == len {
+                return Ok(reshuffle_plan::hash::hash(bytes) == *hash);
+            }
+        }
         let mut hasher = blake3::Hasher::new();
         for (nth, &(offset, len)) in extents.iter().enumerate() {
             let mut rest = offset..offset + len;

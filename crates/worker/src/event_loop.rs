@@ -21,7 +21,7 @@ use reshuffle_wire::{
     relay::ToRelay,
 };
 
-use self::turning::{Event, PutOff};
+use self::turning::Event;
 use super::{
     cache::SampleCache,
     config::WorkerConfig,
@@ -55,8 +55,8 @@ pub struct Worker {
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
     storage: Storage,
-    /// Present while a task has the cache and `state`.
-    turning: Option<PutOff>,
+    /// While a task has the cache and `state`: what has happened since, in order.
+    turning: Option<Vec<Event>>,
     /// See [`WAIT_TO_SHRINK`].
     stops_waiting_at: Option<Time>,
     record: RecordKeeper,
@@ -432,7 +432,6 @@ fn summary(state: &EpochState) -> JobSummary {
 impl Machine for Worker {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if let Some(put_off) = &mut self.turning {
-            self.master.receive_part(now, link);
             put_off.push(Event::Message(link, body));
         } else if self.master.is(link) {
             let term = self.master.term();
@@ -488,8 +487,8 @@ impl Machine for Worker {
 
     /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
-        if let Some(put_off) = &self.turning {
-            return put_off.has_room() && self.master.is(link);
+        if self.turning.is_some() {
+            return false;
         }
         !(self.storage.cache().is_some_and(SampleCache::backlog_is_full)
             && (self.receiver.transport.has(link) || self.receiver.peers.has(link)))

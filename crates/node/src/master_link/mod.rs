@@ -213,6 +213,13 @@ impl MasterLink {
         }
     }
 
+    /// For a node that has left its links unread until now.
+    pub fn excuse_silence(&mut self, now: Time) {
+        if self.session.is_some() {
+            self.hear(now);
+        }
+    }
+
     fn hear(&mut self, now: Time) {
         self.deadline = now + GIVE_UP_AFTER;
     }

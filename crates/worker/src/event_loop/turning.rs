@@ -1,7 +1,7 @@
 //! Turning the cache to a new plan takes several passes over all samples: a second or more, for a slice of millions.
 //!
 //! So the loop lends the cache and its [`EpochState`] to a task. Meanwhile it repeats its last report, so that it is not
-//! taken for dead, and puts off all else. To the rest of the job that is a worker whose messages come late.
+//! taken for dead, reads no link, and puts off all else. To the rest of the job that is a worker whose messages come late.
 
 use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
@@ -14,28 +14,12 @@ use crate::{
     tasks::{DiskPool, Done, Task, TurnTask},
 };
 
-/// Beyond this, not even the master's link is read.
-const MOST_PUT_OFF: usize = 256;
-
-/// What has happened since the task began, in order.
-#[derive(Default)]
-pub(super) struct PutOff(Vec<Event>);
-
+/// What happens though no link is read.
 pub(super) enum Event {
     Message(LinkId, Bytes),
     PeerMessage(LinkId, Bytes),
     Closed(LinkId),
     Done(Done),
-}
-
-impl PutOff {
-    pub fn push(&mut self, event: Event) {
-        self.0.push(event);
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.0.len() < MOST_PUT_OFF
-    }
 }
 
 impl Worker {
@@ -44,7 +28,7 @@ impl Worker {
         let is_due = |state: &mut EpochState| is_drained && state.is_directed() && state.awaits_drain();
         if let Some(state) = self.state.take_if(is_due) {
             self.pool.submit(Task::Turn(Box::new(TurnTask { now, state, cache: self.storage.lend() })));
-            self.turning = Some(PutOff::default());
+            self.turning = Some(Vec::new());
         }
     }
 
@@ -64,8 +48,9 @@ impl Worker {
     }
 
     fn catch_up(&mut self, now: Time, turned: TurnTask, out: &mut Outbox) {
-        let PutOff(events) = self.turning.take().unwrap_or_default();
+        let events = self.turning.take().unwrap_or_default();
         (self.state, self.storage) = (Some(turned.state), Storage::Open(turned.cache));
+        self.master.excuse_silence(now);
         // All parts must follow the new plan before any hears a message.
         self.advance(now, out);
         for event in events {
