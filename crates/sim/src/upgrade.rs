@@ -70,6 +70,7 @@ fn old_fields(
     );
     let is_current = course.serial == record.payload.serial();
     let course = if is_current { (course.jump.clone(), course.is_filling) } else { (None, *is_early) };
+    let spec = (spec.seed, spec.scheme, spec.spare, &spec.sizes, spec.corpus, &spec.classes);
     compact(&(term, (spec, roster, release, course), discards, None::<(Term, Seal)>, oldest))
 }
 
@@ -89,7 +90,7 @@ fn aged_disk(contents: &Snapshot, judge: &Judge) -> Snapshot {
     let disk = MemoryDisk::new();
     disk.restore(contents);
     if let (Ok(Some(header)), Ok(Some(saved))) = (Header::read(&disk), WorkerRecord::read(&disk)) {
-        let WorkerRecord { term, holder, course, discards, oldest_serial } = saved;
+        let WorkerRecord { term, holder, course, discards, oldest_serial, .. } = saved;
         let fields =
             judge.last_committed(&holder).map(|it| old_fields(it, term, &course, &discards, oldest_serial));
         let worker_record = fields.map(|fields| [compact(&OLD_VERSION), fields].concat()).unwrap_or_default();

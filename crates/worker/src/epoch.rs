@@ -20,6 +20,7 @@ use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Mode, Readable, SampleCache},
+    heritage::Heritage,
     tasks::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
@@ -338,7 +339,12 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
+    pub fn take_directive(
+        &mut self,
+        record: Option<JobRecord>,
+        directive: &Directive,
+        mut must_plan_anew: bool,
+    ) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
         if let Some(JobRecord { number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
@@ -348,6 +354,10 @@ impl EpochState {
                     self.in_hand = InHand::Nothing;
                 }
             }
+            if payload.spec.order_id() != self.spec.order_id() {
+                self.target = None;
+            }
+            must_plan_anew |= mem::replace(&mut self.spec, payload.spec) != self.spec;
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -408,10 +418,11 @@ impl EpochState {
         self.target = Some(target);
     }
 
-    pub fn plan_if_due(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
+    pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: self.spec.clone(),
+            heritage: heritage.cloned(),
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
@@ -454,6 +465,7 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.first_later_position = plan.first_later_position;
@@ -539,13 +551,14 @@ impl EpochState {
         let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
-             restart it with more, or add workers"
+             restart it with more, or add workers{}",
+            self.spec.flags_that_fit(disk, self.job.roster.members.count())
         ))
     }
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
-        let named = (self.spec.id(), release, &self.name);
+        let named = (self.spec.order_id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
         release.members.contains(&self.name).then(|| Lease(XxHash3_64::oneshot(&named).max(NO_LEASE.0 + 1)))
     }

@@ -26,6 +26,7 @@ use super::{
     cache::SampleCache,
     config::WorkerConfig,
     epoch::EpochState,
+    heritage::Heritage,
     job_record::{RecordKeeper, WorkerRecord},
     needs::NeedsReporter,
     receive::{Probe, Reading, Receiver},
@@ -62,6 +63,7 @@ pub struct Worker {
     record: RecordKeeper,
     /// As of the last goal that a master has set.
     course: Course,
+    heritage: Option<Heritage>,
     folder_secret: u64,
     seat: Seat,
     /// The last committed record that lists this process.
@@ -87,7 +89,7 @@ impl Worker {
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
         let name = identity.name.clone();
-        let WorkerRecord { term, holder, course, discards, oldest_serial } =
+        let WorkerRecord { term, holder, course, discards, oldest_serial, heritage, has_lost_additions } =
             WorkerRecord::read(disk)?.unwrap_or_default();
         let own_header = Header::read(disk)?.filter(|header| header.worker == name);
         let folder_secret = own_header.map_or(fresh_store_identity, |header| header.identity);
@@ -113,8 +115,9 @@ impl Worker {
             storage: Storage::UNTRIED,
             turning: None,
             stops_waiting_at: None,
-            record: RecordKeeper::new(holder),
+            record: RecordKeeper::new(holder, has_lost_additions),
             course,
+            heritage,
             folder_secret,
             listed_by: None,
             was_turned_away: false,
@@ -178,7 +181,8 @@ impl Worker {
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
             self.receiver.transport.probe(Probe::Queued, out);
         }
-        if *self.spec.get_or_insert_with(|| spec.clone()) != spec {
+        let has_other_samples = self.heritage.as_ref().is_some_and(|it| it.spec.corpus != spec.corpus);
+        if has_other_samples || !self.spec.get_or_insert_with(|| spec.clone()).is_same_job(&spec) {
             self.master.disown_job(now, OpenError::OtherJob.to_string(), out);
         }
     }
@@ -194,7 +198,11 @@ impl Worker {
 
     fn take_directive(&mut self, now: Time, directive: Directive, out: &mut Outbox) {
         let record = match directive.record.as_ref().map(|patch| self.record.learn(patch)) {
-            Some(Some(record)) if Some(&record.payload.spec) == self.spec.as_ref() => Some(record),
+            Some(Some(record))
+                if self.spec.as_ref().is_some_and(|spec| spec.is_same_job(&record.payload.spec)) =>
+            {
+                Some(record)
+            }
             Some(_) => return self.master.hang_up(now, out),
             None => None,
         };
@@ -230,6 +238,7 @@ impl Worker {
                 self.record.note_change();
             }
         }
+        self.heritage.take_if(|_| state.job.open_serial() > 1);
         if state.job.open_serial() != open_serial {
             self.receiver.peers.received_bytes = 0;
         }
@@ -334,10 +343,13 @@ impl Worker {
             self.record.note_change();
         }
         let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
+        let has_lost_additions = self.record.has_lost_additions();
         let record = |holder| WorkerRecord {
             term,
             holder,
             course: course.clone(),
+            heritage: self.heritage.clone(),
+            has_lost_additions,
             discards: discards.clone(),
             oldest_serial,
         };
@@ -350,12 +362,15 @@ impl Worker {
                 return None;
             }
             state.aim_by_the_record();
-            state.plan_if_due(cache, pool);
+            state.plan_if_due(self.heritage.as_ref(), cache, pool);
             state.apply_plan(now, cache);
             return cache.poll(now, state.cache_mode(), pool);
         }
 
-        state.plan_if_due(cache, pool);
+        if self.record.has_lost_additions() {
+            cache.distrust_added_samples();
+        }
+        state.plan_if_due(self.heritage.as_ref(), cache, pool);
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }
@@ -384,7 +399,7 @@ impl Worker {
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
         cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());
-        let asking = self.trainers.asking(state).filter(|&it| Some(it) == state.coming()).cloned();
+        let asking = self.trainers.asking(state).filter(|it| Some(it) == state.coming());
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
@@ -424,7 +439,7 @@ fn summary(state: &EpochState) -> JobSummary {
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),
         members: job.roster.members.clone(),
-        epoch: job.release.as_ref().map(|release| release.epoch),
+        epoch: job.release.as_ref().and_then(|release| release.epoch.checked_sub(state.spec.epoch_offset())),
         has_slice: state.leased().is_some(),
     }
 }
@@ -506,6 +521,7 @@ impl Machine for Worker {
                 folder_secret: self.folder_secret,
                 holder: HolderSummary::of(self.record.holder()),
                 course: self.course.clone(),
+                is_heir: self.heritage.is_some(),
                 was_turned_away: self.was_turned_away,
                 ..WorkerInfo::default()
             })
