@@ -107,13 +107,8 @@ impl Entry {
         self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::Kept))
     }
 
-    /// The room that it takes as part of the coming slice, or until its next owner has it.
-    pub fn exchanging_bytes(&self) -> u64 {
-        if self.held && self.place <= Place::Owed { self.size } else { 0 }
-    }
-
     /// It takes room that it would give up for nothing.
     pub fn is_idle(&self) -> bool {
-        self.held && matches!(self.worth(), Place::HandedOver | Place::Keepsake)
+        self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake)
     }
 }

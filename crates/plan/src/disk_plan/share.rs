@@ -84,7 +84,12 @@ impl Share {
         pinned: impl Iterator<Item = SampleId>,
         sizes: &SizeProfile,
     ) -> Vec<RecordId> {
-        let samples = self.owed.iter().chain(&self.validation).copied().chain(pinned).map(RecordId::from);
+        let samples = [&self.owed, &self.kept, &self.validation]
+            .into_iter()
+            .flatten()
+            .copied()
+            .chain(pinned)
+            .map(RecordId::from);
         let mut needed = Vec::from_iter(samples.chain(self.holdings.iter().map(|holding| holding.record)));
         needed.extend(self.arrivals.iter().flat_map(|arrival| arrival.uses.iter().chain(&arrival.wants)));
         needed.sort_unstable();

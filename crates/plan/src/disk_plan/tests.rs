@@ -108,3 +108,24 @@ fn side_information_that_cannot_be_used_yet_counts_as_lacking() {
 fn a_budget_below_what_trainers_read_still_sheds_all_else() {
     assert_eq!(plan(1, &[0, 1, 2]).shed_excess(), [2]);
 }
+
+#[test]
+fn only_what_a_plan_would_free_is_taken_for_useless() {
+    let sizes = SizeProfile::of(8, |_| 100);
+    let (holdings, owed, kept) = (vec![Holding::of(0u64, Some(0))], vec![1], vec![2]);
+    let share =
+        Share { stream: crate::Stream::Exchange, holdings, owed, kept, validation: vec![3], ..Share::NONE };
+    let mut held = Vec::from_iter((0..8).map(|sample| (sample.into(), 100)));
+    let mut plan = DiskPlan::new(share.clone(), &sizes, Budget::Fixed(800), held.clone(), [4], 100);
+    assert_eq!(share.take_useless(&mut held, [4].into_iter(), &sizes), plan.take_spent());
+    assert!(plan.has_room_to_spare(400), "what is kept for later makes way");
+}
+
+#[test]
+fn with_rounds_the_budget_does_not_grow_with_what_trainers_ask_for() {
+    let (share, sizes) = (Share { has_rounds: true, ..Share::NONE }, SizeProfile::of(8, |_| 100));
+    let mut plan = DiskPlan::new(share, &sizes, Budget::SlicePlus(200), [], [], 0);
+    plan.pin(0);
+    plan.learn_size(0, 100);
+    assert_eq!(plan.budget_bytes(), 200);
+}
