@@ -55,7 +55,7 @@ BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
 LAUNCH = "master/src/launch.rs"
-TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *hash {", "if true {")
+TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = ("agreement/src/number.rs", "self.highest_term.max(term);", "self.highest.term;")
 BUGS = {

@@ -133,7 +133,7 @@ def parse_args():
 def main():
     args = parse_args()
     # Hundreds of trainers then share one import of torch.
-    multiprocessing.set_start_method("fork")
+    multiprocessing.set_start_method("fork", force=True)
     with tempfile.TemporaryDirectory(prefix="compare-") as folder:
         forget_clouds(Path(folder))
         sizes = args.workers, args.slice_samples, args.sample_bytes

@@ -1,6 +1,7 @@
 //! One epoch's samples, read straight from the worker's data file and checked against their hashes.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -9,7 +10,11 @@ use std::{
 };
 
 use reshuffle_list::ListEntry;
-use reshuffle_plan::{Epoch, JobId, Membership, grid::StepTable};
+use reshuffle_plan::{
+    Epoch, JobId, Membership,
+    grid::StepTable,
+    hash::{self, hash_each},
+};
 use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
 
 use crate::{
@@ -165,25 +170,32 @@ impl Slice {
         Some((entry.key, total_bytes(&entry.extents)?))
     }
 
-    /// Appends the first of these samples to `batch`, as [`Slice::read`] gives them, and returns where each ends. It
-    /// never waits for the worker: it stops at a sample that would, or that would take `batch` beyond `most_bytes`.
-    pub fn read_ready(&self, positions: &[usize], batch: &mut Vec<u8>, most_bytes: usize) -> Vec<usize> {
+    /// The keys and bytes of the first of these samples, as [`Slice::read`] gives them but hashed together. It never waits
+    /// for the worker: it stops at a sample that would, or that would bring them over `most_bytes`. `stored` is a buffer.
+    pub fn read_ready<'a>(
+        &self,
+        positions: &[usize],
+        stored: &'a mut Vec<u8>,
+        most_bytes: usize,
+    ) -> Vec<(&[u8], Cow<'a, [u8]>)> {
+        let (mut read, mut room) = (Vec::new(), most_bytes);
         let mut append = |data: &File, position| {
             let entry = self.listed(position).ok()?.filter(|entry| entry.is_readable)?;
-            let (start, size) = (batch.len(), total_bytes(&entry.extents)?);
-            most_bytes
-                .checked_sub(start)?
-                .checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
-            batch.resize(start + size, 0);
-            read_verified(data, &entry.extents, entry.hash, &mut batch[start..]).ok()?;
-            if let Some(original) = reshuffle_compression::decompress(entry.key, &batch[start..]).ok()? {
-                batch.truncate(start);
-                batch.extend(original);
-            }
-            Some(batch.len())
+            let (start, size) = (stored.len(), total_bytes(&entry.extents)?);
+            room = room.checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
+            stored.resize(start + size, 0);
+            read_extents(data, &entry.extents, &mut stored[start..]).ok()?;
+            Some((entry.key, entry.hash, start..start + size))
         };
-        self.with_leased_data(|data| positions.iter().map_while(|&it| append(data, it)).collect())
-            .unwrap_or_default()
+        self.with_leased_data(|data| read.extend(positions.iter().map_while(|&it| append(data, it))));
+        let samples = Vec::from_iter(read.iter().map(|(.., bytes)| &stored[bytes.clone()]));
+        let verified =
+            read.iter().zip(hash_each(&samples)).take_while(|((_, hash, _), found)| is_match(found, hash));
+        let restore = |((&(key, ..), _), sample)| {
+            let original = reshuffle_compression::decompress(key, sample).ok()?;
+            Some((key, original.map_or(Cow::Borrowed(sample), Cow::Owned)))
+        };
+        verified.zip(samples).map_while(restore).collect()
     }
 
     /// Absent unless the lease file allows reading this slice.
@@ -308,7 +320,20 @@ impl Slice {
     }
 }
 
-fn read_verified(file: &File, extents: &[Extent], hash: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
+fn read_verified(file: &File, extents: &[Extent], expected: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
+    read_extents(file, extents, buffer)?;
+    if is_match(&hash::hash(buffer), expected) {
+        Ok(())
+    } else {
+        Err(io::Error::other("it keeps failing its hash"))
+    }
+}
+
+fn is_match(found: &[u8; 32], expected: &[u8; 32]) -> bool {
+    found == expected
+}
+
+fn read_extents(file: &File, extents: &[Extent], buffer: &mut [u8]) -> io::Result<()> {
     if total_bytes(extents) != Some(buffer.len()) {
         return Err(io::Error::other("the sample has another size than the buffer"));
     }
@@ -318,7 +343,7 @@ fn read_verified(file: &File, extents: &[Extent], hash: &[u8; 32], buffer: &mut 
         file.read_exact_at(extent, offset)?;
         rest = after;
     }
-    if blake3::hash(buffer) == *hash { Ok(()) } else { Err(io::Error::other("it keeps failing its hash")) }
+    Ok(())
 }
 
 fn total_bytes(extents: &[Extent]) -> Option<usize> {

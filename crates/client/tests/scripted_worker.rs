@@ -252,8 +252,7 @@ fn the_list_of_a_restarted_worker_serves_later_reads() {
         assert_eq!(slice.read(0).unwrap(), SAMPLE);
         worker.join().unwrap();
         let mut batch = Vec::new();
-        assert_eq!(slice.read_ready(&[0, 0, 0], &mut batch, 30), [11, 22]);
-        assert_eq!(batch, SAMPLE.repeat(2));
+        assert_eq!(slice.read_ready(&[0, 0, 0], &mut batch, 30), vec![(&b"a"[..], SAMPLE.into()); 2]);
         machine.write_lease(NO_LEASE);
         assert!(slice.read_ready(&[0], &mut Vec::new(), 100).is_empty());
     }

@@ -169,38 +169,31 @@ impl Slice {
         self.0.len()
     }
 
-    /// Bytes that are not UTF-8 appear as in `os.fsdecode`.
     fn key<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyString>> {
         let key = match self.0.peek(position) {
             Some((key, _)) => key,
             None => blocking(py, None, |on_wait| self.0.key(position, on_wait))?,
         };
-        match str::from_utf8(key) {
-            Ok(key) => Ok(PyString::new(py, key)),
-            Err(_) => PyString::from_encoded_object(
-                &PyBytes::new(py, key),
-                Some(c"utf-8"),
-                Some(c"surrogateescape"),
-            ),
-        }
+        key_as_text(py, key)
     }
 
     /// (key, sample) for the first of the positions: as many as are small and ready, and at least one.
     fn read_some<'py>(&self, py: Python<'py>, positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
         let Some(&first) = positions.first() else { return Ok(Vec::new()) };
-        let (mut batch, mut ends) = (Vec::new(), Vec::new());
         if self.0.peek(first).is_some_and(|(_, size)| size <= BATCH_BYTES / 4) {
-            batch.reserve(BATCH_BYTES);
-            ends = py.detach(|| self.0.read_ready(&positions, &mut batch, BATCH_BYTES));
+            let mut buffer = Vec::with_capacity(BATCH_BYTES);
+            let buffer = &mut buffer;
+            let ready = py.detach(move || self.0.read_ready(&positions, buffer, BATCH_BYTES));
+            if !ready.is_empty() {
+                return ready
+                    .iter()
+                    .map(|(key, sample)| Ok((key_as_text(py, key)?, PyBytes::new(py, sample))))
+                    .collect();
+            }
         }
-        if ends.is_empty() {
-            return Ok(vec![(self.key(py, first)?, self.read(py, first)?)]);
-        }
-        let mut start = 0;
-        let item = |(position, end)| {
-            Ok((self.key(py, position)?, PyBytes::new(py, &batch[mem::replace(&mut start, end)..end])))
-        };
-        positions.into_iter().zip(ends).map(item).collect()
+        // The sample first: with rounds, asking for a key alone may fetch its label.
+        let sample = self.read(py, first)?;
+        Ok(vec![(self.key(py, first)?, sample)])
     }
 
     fn size(&self, py: Python, position: usize) -> PyResult<usize> {
@@ -254,6 +247,16 @@ fn checkpoint(
     let earlier = earlier.map(str::parse).transpose().map_err(value_error)?;
     let members = Membership::new(members).map_err(value_error)?;
     Checkpoint::new(earlier.as_ref(), &members, &trained, pads).map(String::from).map_err(value_error)
+}
+
+/// Bytes that are not UTF-8 appear as in `os.fsdecode`.
+fn key_as_text<'py>(py: Python<'py>, key: &[u8]) -> PyResult<Bound<'py, PyString>> {
+    match str::from_utf8(key) {
+        Ok(key) => Ok(PyString::new(py, key)),
+        Err(_) => {
+            PyString::from_encoded_object(&PyBytes::new(py, key), Some(c"utf-8"), Some(c"surrogateescape"))
+        }
+    }
 }
 
 fn value_error(error: impl ToString) -> PyErr {

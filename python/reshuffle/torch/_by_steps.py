@@ -4,7 +4,7 @@ Both ways have the methods of `RankPositions`. Their memory goes by the holes, a
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -35,6 +35,15 @@ class EqualShare:
     def position(self, index: int) -> int:
         return self._in_cell(self._turns.position(index))
 
+    def positions(self, run: range) -> Sequence[int]:
+        table, numbers = self._table, self._turns.positions(run)
+        if isinstance(numbers, range):
+            cells = table.cells[numbers[0] : numbers[-1] + 1]
+            positions = range(table.position(cells.start), table.position(cells.stop))
+            if len(positions) == len(cells):
+                return positions[:: numbers.step]
+        return list(map(self._in_cell, numbers))
+
     def dropped(self) -> list[int]:
         table, turns = self._table, self._turns
         first, end = map(table.position, (table.cells.start + turns.slice_samples, table.cells.stop))
@@ -49,9 +58,12 @@ class EqualShare:
     def is_read_once(self, position: int) -> bool:
         return not (self._pads and position in self._filling) and self._turns.is_read_once(position)
 
-    def never_read_from(self, start: int) -> list[int]:
+    def read_once(self, positions: Sequence[int]) -> Iterable[int]:
+        return filter(self.is_read_once, positions) if self._pads else positions
+
+    def never_read_from(self, start: int) -> Iterable[int]:
         skipped = map(self.position, range(min(start, len(self))))
-        return [*filter(self.is_read_once, skipped), *self.dropped()]
+        return chain(filter(self.is_read_once, skipped), self.dropped())
 
     def _in_cell(self, number: int) -> int:
         cell = self._table.cells[number]
@@ -107,6 +119,11 @@ class BatchShare:
         positions = self._positions(batch)
         return positions[self._own(self._width)[seat] % len(positions)]
 
+    def positions(self, run: range) -> Sequence[int]:
+        batch, seat = divmod(self._empty_seats.other(run.start - self._start), self._seats)
+        positions = self._positions(batch)[self._own(self._width)[seat] :: self._ranks.local_ranks]
+        return positions[: len(run)] if len(positions) >= len(run) else list(map(self.position, run))
+
     def dropped(self) -> range:
         return self._positions(self.batches)[self._ranks.local_rank :: self._ranks.local_ranks]
 
@@ -119,8 +136,11 @@ class BatchShare:
     def is_read_once(self, position: int) -> bool:
         return position not in self._read_again
 
-    def never_read_from(self, _start: int) -> list[int]:
-        return [*self._own(self._table.position(self._cells.start)), *self.dropped()]
+    def read_once(self, positions: Sequence[int]) -> Iterable[int]:
+        return filter(self.is_read_once, positions) if self._pads else positions
+
+    def never_read_from(self, _start: int) -> Iterable[int]:
+        return chain(self._own(self._table.position(self._cells.start)), self.dropped())
 
     def _own(self, samples: int) -> range:
         return range(self._ranks.local_rank, samples, self._ranks.local_ranks)

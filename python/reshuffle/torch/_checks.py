@@ -200,7 +200,10 @@ class ReadChecks:
             return
         current = self._pass(fetch, length, generation)
         before = current.samples
-        current.add([int(index) % length for index in indices], fetch and fetch.request)
+        is_run = isinstance(indices, range) and indices.step == 1 and indices.start >= 0
+        current.add(
+            indices if is_run else [int(index) % length for index in indices], fetch and fetch.request
+        )
         if isinstance(current, LoaderPass):
             self._record_order(current)
         if not self.is_on:

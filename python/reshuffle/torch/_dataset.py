@@ -9,6 +9,7 @@ import warnings
 import weakref
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from itertools import chain, starmap
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
@@ -24,7 +25,7 @@ from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
 from reshuffle.torch._loader import is_accelerates_own_count
-from reshuffle.torch._positions import RankPositions, Tail, samples_per_rank
+from reshuffle.torch._positions import RankPositions, Tail, as_run, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Shared
@@ -551,13 +552,16 @@ class Dataset(WorkerDataset[T]):
         self._last_read = place
         own = self._positions_to_read(part, start)
         remaining = range(start, len(own))
-        positions = [own.position(remaining[index]) for index in indices]
+        if run := as_run(indices, len(remaining)):
+            indices, positions = run, own.positions(remaining[run.start : run.stop])
+        else:
+            positions = [own.position(remaining[index]) for index in indices]
         self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items = [self._checked_item(*item) for run in part._read_in_runs(positions) for item in run]
+        items = list(starmap(self._checked_item, chain.from_iterable(part._read_in_runs(positions))))
         if self._discards:
-            self._discards.add(part, filter(own.is_read_once, positions))
+            self._discards.add(part, own.read_once(positions))
         return items
 
     def _division(self, part: Slice) -> Division:

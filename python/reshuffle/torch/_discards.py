@@ -1,11 +1,14 @@
 """Tells the worker which samples have been read, so that their room can take the next epoch."""
 
 from collections.abc import Iterable
+from itertools import islice
 
 from reshuffle import Slice
 
 # About how many times an epoch a machine's readers call on the worker, even if they read samples singly.
 MESSAGES_PER_EPOCH = 4096
+# A resume discards most of a slice at once, which would be a long list.
+MOST_AT_ONCE = 16_384
 
 
 class Discards:
@@ -17,8 +20,10 @@ class Discards:
 
     def add(self, part: Slice, positions: Iterable[int]) -> None:
         unsent = self._unsent if part.lease == self._lease else []
-        unsent.extend(positions)
-        if len(unsent) > len(part) // MESSAGES_PER_EPOCH:
-            part.discard(unsent)
-            unsent = []
+        rest = iter(positions)
+        while some := list(islice(rest, MOST_AT_ONCE)):
+            unsent += some
+            if len(unsent) > len(part) // MESSAGES_PER_EPOCH:
+                part._native.discard(unsent)
+                unsent = []
         self._lease, self._unsent = part.lease, unsent

@@ -58,6 +58,17 @@ class Pass:
         """Whether the reads leave wide gaps, unlike those of the first samples or of the last."""
         return 2 * (self._highest_index - self.lowest_indices[0]) > 3 * self.samples_of_all_processes
 
+    def _add_run(self, run: range) -> None:
+        """As `_add_index` for each. Once the first and the lowest are known, only the run's end matters."""
+        for index in run:
+            self._add_index(index)
+            has_first = len(self.first_indices) == FIRST_INDICES
+            if has_first and index > run.start and index > self.lowest_indices[-1]:
+                break
+        self._visits += run[-1] - index
+        self.samples += run[-1] - index
+        self._last_index, self._highest_index = run[-1], max(self._highest_index, run[-1])
+
     def _add_index(self, index: int) -> None:
         if self._last_index is not None:
             self._has_gone_back |= index < self._last_index
@@ -147,13 +158,12 @@ class Asked:
 
     def add_request(self, request: Any) -> None:
         try:
-            indices = [operator.index(it) for it in (request if _is_batch(request) else [request])]
+            indices = list(map(operator.index, request if _is_batch(request) else [request]))
         except TypeError:
             self._is_ascending = False  # an iterable's, or a wrapper's own kind of index
             return
-        for index in indices:
-            self._is_ascending &= index > self._last
-            self._last = index
+        self._is_ascending &= all(map(operator.lt, [self._last, *indices], indices))
+        self._last = indices[-1] if indices else self._last
         self.has_gaps |= bool(indices) and max(indices) - min(indices) >= len(indices)
         self._requests += 1
         self._indices += len(indices)
@@ -192,6 +202,9 @@ class LoaderPass(Pass):
             self._items_requested += _count(request)
             self.batch_size = self.loader.batch_size or max(self.batch_size, _count(request))
         self._asked.add_reads(indices)
+        if isinstance(indices, range) and not self._is_read:
+            self._add_run(indices)
+            return
         for index in indices:
             self._add_index(index)
             if self._is_read and not self._is_read[index // 8] & 1 << index % 8:

@@ -7,6 +7,7 @@ import threading
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 from reshuffle import Slice, Unreadable
 from reshuffle.torch._discards import Discards
@@ -40,7 +41,7 @@ class Share:
         self._lock = threading.Lock()
         if rest.done or rest.used_tokens:
             self._recognise(part, rest)
-        self._discard(part, [*range(min(first_needed, len(positions))), *self._done])
+        self._discard(part, chain(range(min(first_needed, len(positions))), self._done))
 
     def fingerprint(self, sample: Sample) -> int:
         return self.cells.fingerprint(sample[0]) if self.cells else fingerprint(sample[1])
@@ -102,7 +103,7 @@ class Share:
             elif sample in rest.used_tokens:
                 self.used_tokens[index] = rest.used_tokens[sample]
 
-    def _discard(self, part: Slice, indices: list[int]) -> None:
+    def _discard(self, part: Slice, indices: Iterable[int]) -> None:
         if self._discards:
             self._discards.add(part, map(self._positions.__getitem__, indices))
 

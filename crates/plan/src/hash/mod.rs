@@ -4,10 +4,13 @@
 //! three singly. For a sample of 16 kB that is most of the work. Here they go in one call, with the spare lanes doing work that is
 //! thrown away. The kernels are the library's own, which it picks at run time.
 
+mod many;
+
 use blake3::{
     BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN,
     platform::{Platform, le_bytes_from_words_32},
 };
+pub use many::hash_each;
 
 const MIN_CHUNKS: usize = 2;
 const MAX_CHUNKS: usize = 128;
@@ -44,7 +47,7 @@ pub fn hash(bytes: &[u8]) -> [u8; OUT_LEN] {
     });
     let mut count = chunks.len();
     if !rest.is_empty() {
-        level[count] = short_chunk(platform, rest, count as u64);
+        level[count] = finish_chunk(platform, rest, count as u64, (0, IV), 0);
         count += 1;
     }
     while count > 2 {
@@ -71,12 +74,21 @@ fn with_full_lanes<const N: usize>(platform: Platform, inputs: &[[u8; N]], hash:
     hash(&lanes[..inputs.len() + spare]);
 }
 
-fn short_chunk(platform: Platform, bytes: &[u8], number: u64) -> ChainingValue {
-    let (mut value, last) = (IV, (bytes.len() - 1) / BLOCK_LEN);
-    for (at, bytes) in bytes.chunks(BLOCK_LEN).enumerate() {
+/// `begun` is how many of the chunk's blocks have been hashed, and the value after them.
+fn finish_chunk(
+    platform: Platform,
+    chunk: &[u8],
+    number: u64,
+    begun: (usize, [u32; 8]),
+    root_flag: u8,
+) -> ChainingValue {
+    let ((first, mut value), last) = (begun, chunk.len().saturating_sub(1) / BLOCK_LEN);
+    for at in first..=last {
+        let bytes = &chunk[at * BLOCK_LEN..chunk.len().min((at + 1) * BLOCK_LEN)];
         let mut block = [0; BLOCK_LEN];
         block[..bytes.len()].copy_from_slice(bytes);
-        let flags = if at == 0 { CHUNK_START } else { 0 } | if at == last { CHUNK_END } else { 0 };
+        let flags =
+            if at == 0 { CHUNK_START } else { 0 } | if at == last { CHUNK_END | root_flag } else { 0 };
         platform.compress_in_place(&mut value, &block, bytes.len() as u8, number, flags);
     }
     le_bytes_from_words_32(&value)
