@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from litdata import StreamingDataLoader, StreamingDataset
-from litdata.streaming import Cache
+from litdata.streaming import Cache, downloader
 
 from .job import BATCH, Job
 from .link import Link, LinkService, serve
@@ -34,7 +34,7 @@ class LitData(LinkService):
     @contextlib.contextmanager
     def trainer(self, rank: int) -> Iterator[Callable[[int], Iterable[bytes]]]:
         os.environ.update(GLOBAL_RANK=str(rank), WORLD_SIZE=str(self.job.workers), NNODES=str(self._nodes))
-        os.environ.update(AWS_ALLOW_HTTP="true", AWS_DEFAULT_REGION="us-east-1")
+        downloader._OBSTORE_CLIENT_OPTIONS["allow_http"] = True  # our link has no TLS
         tempfile.tempdir = tempfile.mkdtemp(dir=self.folder)
         # Made on first use, so that fetching the index counts towards the first epoch.
         loader = functools.cache(lambda: self._loader(rank))

@@ -59,8 +59,8 @@ class RayData(LinkService):
         job = self.job
         if self._corpus is None:
             numbers = ray.data.range(job.samples, override_num_blocks=job.workers)
-            arguments = {"fn_args": (job, self.link.server_address), "scheduling_strategy": "SPREAD"}
-            self._corpus = numbers.map_batches(fetch, batch_size=None, **arguments).materialize()
+            fetched = numbers.map_batches(fetch, batch_size=None, fn_args=(job, self.link.server_address))
+            self._corpus = fetched.materialize()
         shuffled = self._corpus.random_shuffle(seed=job.seed << 16 | epoch)
         parts = shuffled.split(job.workers, equal=True, locality_hints=self._actors)
         pairs = zip(self._actors, parts, strict=True)

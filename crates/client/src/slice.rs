@@ -189,13 +189,12 @@ impl Slice {
         };
         self.with_leased_data(|data| read.extend(positions.iter().map_while(|&it| append(data, it))));
         let samples = Vec::from_iter(read.iter().map(|(.., bytes)| &stored[bytes.clone()]));
-        let verified =
-            read.iter().zip(hash_each(&samples)).take_while(|((_, hash, _), found)| is_match(found, hash));
-        let restore = |((&(key, ..), _), sample)| {
+        let hashed = read.iter().zip(hash_each(&samples)).zip(samples);
+        Vec::from_iter(hashed.map_while(|((&(key, expected, _), found), sample)| {
+            let sample = is_match(&found, expected).then_some(sample)?;
             let original = reshuffle_compression::decompress(key, sample).ok()?;
             Some((key, original.map_or(Cow::Borrowed(sample), Cow::Owned)))
-        };
-        verified.zip(samples).map_while(restore).collect()
+        }))
     }
 
     /// Absent unless the lease file allows reading this slice.

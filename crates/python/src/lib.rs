@@ -3,7 +3,7 @@
 
 mod row;
 
-use std::{mem, ops::ControlFlow, path::PathBuf, time::Duration};
+use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
 use pyo3::{
     exceptions::{PyIndexError, PyValueError},
