@@ -11,12 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::{Args, FromArgMatches};
 use reshuffle_corpus::{
     CorpusError, IndexOptions, Location, Manifest, Selection, Strays, default_staging_root,
 };
 use reshuffle_program::{
-    corpus::{CorpusSpec, SelectionFlags, describe_validation},
+    corpus::{CorpusSpec, describe_validation},
     indexing, logging,
     pinning::{self, LostManifest, ManifestPlace},
     ports::claim_port,
@@ -38,13 +37,16 @@ const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
 
 impl Recipe {
     pub fn of(manifest: &Manifest) -> Self {
-        Self { samples: manifest.sizes().all_samples(), selection: Some(manifest.selection().to_args()) }
+        Self {
+            samples: manifest.sizes().all_samples(),
+            selection: Some(manifest.selection().to_args()),
+            digest: Some(manifest.digest()),
+        }
     }
 
     fn selection(&self, location: &Location) -> Option<Selection> {
-        let parser = SelectionFlags::augment_args(clap::Command::new("").no_binary_name(true));
-        let matches = parser.try_get_matches_from(self.selection.as_ref()?).ok()?;
-        Some(SelectionFlags::from_arg_matches(&matches).ok()?.of(location).selection)
+        let args = [vec![format!("--corpus={location}")], self.selection.clone()?].concat();
+        Some(CorpusSpec::from_args(&args).ok()?.selection)
     }
 }
 
@@ -99,6 +101,12 @@ impl Launch {
         let means_a_job = earlier_jobs.iter().any(|it| self.request().is_for(it.job, it.origin.as_ref()));
         let cached = || Some((Manifest::open(&self.path_in_cache().filter(|_| !means_a_job)?).ok()?, true));
         let kept = self.stored_manifest(corpus, earlier_jobs, is_pinned)?.or_else(cached);
+        // The files of dropped samples may be gone, and new ones be the job's. Senders check each sample as they read it.
+        if let Some((kept, _)) = kept.as_ref().filter(|_| self.folder.has_changed_corpus())
+            && kept.selection() == corpus.selection
+        {
+            return Ok(kept.clone());
+        }
         let is_named = kept.as_ref().is_some_and(|(_, is_named)| *is_named);
         let outcome = match kept
             .map(|(kept, _)| pinning::resume(corpus, &kept, is_pinned || is_named).map(|()| kept))
