@@ -26,12 +26,27 @@ pub struct Synthetic {
     /// The standard deviation of the logarithm of the size; 0 makes all sizes equal.
     pub sigma: f64,
     pub seed: u64,
+    /// Each id is its file's number, so a label is computed when it is asked for, and nothing is indexed. The digest
+    /// and the slices are then not those of the same files in a folder.
+    pub is_computed: bool,
 }
 
 const MOST_SAMPLES_ADDED_UP: u64 = 1 << 25;
+/// Slices depend on it, so it must never change.
+const MOST_INDEXED_FOR_READERS: u64 = 20_000_000;
 const PIECE_BYTES: u64 = 64 << 10;
 
 impl Synthetic {
+    /// It is computed only if it is too large for a job without readers.
+    pub const fn new(samples: u64, mean_bytes: u64, sigma: f64, seed: u64) -> Self {
+        Self { samples, mean_bytes, sigma, seed, is_computed: samples > u32::MAX as u64 }
+    }
+
+    /// For a job with readers, which does not wait for a large corpus to be indexed.
+    pub fn for_readers(self) -> Self {
+        Self { is_computed: self.is_computed || self.samples > MOST_INDEXED_FOR_READERS, ..self }
+    }
+
     /// Refuses settings whose sizes could not be added up.
     pub fn check(&self) -> Result<(), String> {
         if self.samples == 0 {
@@ -140,7 +155,12 @@ fn normal_quantile(probability: f64) -> f64 {
 
 impl fmt::Display for Synthetic {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "samples={},size={},sigma={},seed={}", self.samples, self.mean_bytes, self.sigma, self.seed)
+        write!(
+            f,
+            "samples={},size={},sigma={},seed={}",
+            self.samples, self.mean_bytes, self.sigma, self.seed
+        )?;
+        f.write_str(if self.is_computed { ",manifest=computed" } else { "" })
     }
 }
 
@@ -150,16 +170,19 @@ impl FromStr for Synthetic {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = || {
             let (mut samples, mut mean_bytes, mut sigma, mut seed) = (None, None, 0.0, 0);
+            let mut is_computed = false;
             for setting in text.split(',') {
                 match setting.split_once('=')? {
                     ("samples", value) => samples = value.parse().ok(),
                     ("size", value) => mean_bytes = value.parse().ok(),
                     ("sigma", value) => sigma = value.parse().ok()?,
                     ("seed", value) => seed = value.parse().ok()?,
+                    ("manifest", "computed") => is_computed = true,
                     _ => return None,
                 }
             }
-            Some(Self { samples: samples?, mean_bytes: mean_bytes?, sigma, seed })
+            let plain = Self::new(samples?, mean_bytes?, sigma, seed);
+            Some(Self { is_computed: is_computed || plain.is_computed, ..plain })
         };
         let synthetic = parse().ok_or("write synthetic:samples=N,size=BYTES[,sigma=S][,seed=X]")?;
         synthetic.check().map(|()| synthetic)
@@ -173,7 +196,7 @@ mod tests {
     #[test]
     fn sizes_are_log_normal_with_the_mean_asked_for() {
         for sigma in [0.0, 0.5, 1.0, 2.0] {
-            let corpus = Synthetic { samples: 200_000, mean_bytes: 16_000, sigma, seed: 0 };
+            let corpus = Synthetic::new(200_000, 16_000, sigma, 0);
             assert!((0..corpus.samples).map(|sample| corpus.size(sample)).is_sorted());
             let mean = corpus.sizes().bytes() as f64 / 200_000.0;
             assert!((mean / 16_000.0 - 1.0).abs() < 0.01, "sigma {sigma}: mean {mean}");
@@ -184,7 +207,7 @@ mod tests {
 
     #[test]
     fn sizes_keep_their_order_across_the_median_of_the_largest_corpus() {
-        let corpus = Synthetic { samples: 1 << 32, mean_bytes: 100_000_000, sigma: 1.0, seed: 0 };
+        let corpus = Synthetic::new(1 << 32, 100_000_000, 1.0, 0);
         assert!(((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(sample)).is_sorted());
     }
 
@@ -193,7 +216,7 @@ mod tests {
         let mut words = std::collections::HashSet::new();
         for (seed, number) in (0..8).flat_map(|seed| (0..8).map(move |number| (seed, number))) {
             let mut bytes = [0; 4096];
-            Synthetic { samples: 8, mean_bytes: 4096, sigma: 0.0, seed }.fill(number, 0, &mut bytes);
+            Synthetic::new(8, 4096, 0.0, seed).fill(number, 0, &mut bytes);
             assert!(bytes.as_chunks::<8>().0.iter().all(|word| words.insert(*word)));
         }
     }

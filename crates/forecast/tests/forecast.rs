@@ -45,7 +45,7 @@ fn multicast(mtu: u16) -> Transport {
 impl Case {
     fn corpus(self) -> Synthetic {
         let samples = self.workers * self.samples_each;
-        Synthetic { samples: samples.into(), mean_bytes: self.mean_bytes, sigma: self.sigma, seed: 0 }
+        Synthetic::new(samples.into(), self.mean_bytes, self.sigma, 0)
     }
 
     fn spec(self) -> JobSpec {

@@ -50,7 +50,7 @@ pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, MAX_PAYLOAD_BYTES, Mask, Receiver, SEGMENTS, Scheme,
     Stream, chain,
 };
-pub use sizes::SizeProfile;
+pub use sizes::{SizeProfile, SizeProfileBuilder};
 pub use validation::validation_part;
 pub use xor::{Cast, MAX_BRAID_SAMPLES, solve};
 

@@ -37,22 +37,39 @@ struct Run {
     largest: u64,
 }
 
+/// Makes a profile of one sample after another.
+#[derive(Default)]
+pub struct SizeProfileBuilder {
+    stored: Vec<Run>,
+    uncompressed: Vec<Run>,
+}
+
+impl SizeProfileBuilder {
+    /// `size` is that before compression, and must not decrease.
+    pub fn push(&mut self, size: u64, stored_size: u64) {
+        let goes_on = self.uncompressed.last().is_some_and(|last| size <= last.smallest + last.smallest / 16);
+        for (runs, size) in [(&mut self.uncompressed, size), (&mut self.stored, stored_size)] {
+            if !goes_on {
+                runs.push(Run { smallest: size, largest: size, ..run_before(runs, runs.len()) });
+            }
+            let run = runs.last_mut().expect("one has begun");
+            (run.end, run.bytes_to_end) = (run.end + 1, run.bytes_to_end + size);
+            (run.smallest, run.largest) = (run.smallest.min(size), run.largest.max(size));
+        }
+    }
+
+    pub fn finish(self) -> SizeProfile {
+        let uncompressed = if self.uncompressed == self.stored { Vec::new() } else { self.uncompressed };
+        SizeProfile { uncompressed, ..SizeProfile::of_runs(self.stored) }
+    }
+}
+
 impl SizeProfile {
     /// `size` must not decrease as the id grows.
     pub fn of(samples: u64, size: impl Fn(SampleId) -> u64) -> Self {
-        let (mut runs, mut bytes) = (Vec::<Run>::new(), 0);
-        for sample in 0..samples {
-            let size = size(sample);
-            bytes += size;
-            let run = Run { end: sample + 1, bytes_to_end: bytes, smallest: size, largest: size };
-            match runs.last_mut() {
-                Some(last) if size <= last.smallest + last.smallest / 16 => {
-                    *last = Run { smallest: last.smallest, ..run }
-                }
-                _ => runs.push(run),
-            }
-        }
-        Self::of_runs(runs)
+        let mut builder = SizeProfileBuilder::default();
+        (0..samples).map(size).for_each(|size| builder.push(size, size));
+        builder.finish()
     }
 
     /// As [`of`](Self::of), in a time that does not grow with the samples. A long run's bytes are estimated.

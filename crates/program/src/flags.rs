@@ -289,12 +289,13 @@ pub struct CorpusFlags {
 }
 
 impl CorpusFlags {
-    pub fn spec(&self, seed: u64) -> Result<CorpusSpec> {
+    pub fn spec(&self, job: &JobFlags) -> Result<CorpusSpec> {
         if self.samples.is_none() {
             return Ok(self.selection.of(&self.selection.location(self.corpus.as_ref())?));
         }
         let (samples, mean_bytes) = (self.samples.unwrap_or(0), self.sample_size.unwrap_or(0));
-        let synthetic = Synthetic { samples, mean_bytes, sigma: self.sigma.unwrap_or(0.0), seed };
+        let synthetic = Synthetic::new(samples, mean_bytes, self.sigma.unwrap_or(0.0), job.seed);
+        let synthetic = if job.grid.readers.is_some() { synthetic.for_readers() } else { synthetic };
         synthetic.check().map_err(|line| anyhow!(line))?;
         Ok(self.selection.of(&Location::Synthetic(synthetic)))
     }

@@ -28,7 +28,7 @@ use serde_json::Value;
 use self::sealed::Sealed;
 
 const SAMPLE_BYTES: usize = 1_000_000;
-const CORPUS: Synthetic = Synthetic { samples: 1920, mean_bytes: SAMPLE_BYTES as u64, sigma: 0.0, seed: 0 };
+const CORPUS: Synthetic = Synthetic::new(1920, SAMPLE_BYTES as u64, 0.0, 0);
 const WORKERS: &str = "12";
 const EPOCHS: u32 = 24;
 /// The bare pipeline has the shape of rings of three: three samples, two packets, six receivers.

@@ -15,7 +15,7 @@ use reshuffle_program::{
 
 use crate::bench::{self, Training};
 
-const CORPUS: Synthetic = Synthetic { samples: 4800, mean_bytes: 20_000, sigma: 0.0, seed: 0 };
+const CORPUS: Synthetic = Synthetic::new(4800, 20_000, 0.0, 0);
 const SETTINGS: [&str; 5] = ["demo", "--workers", "24", "--rate", "240Mbit"];
 const EPOCHS: u64 = 4;
 

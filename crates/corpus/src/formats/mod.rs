@@ -34,7 +34,7 @@ pub use input::{Input, read_pieces};
 pub use mds_index::{ListedFile, MdsIndex};
 pub use parquet::summary as parquet_summary;
 pub use schema::{Conflict, Conversion, Conversions, RowSchema, SharedSchema, conversion_hash};
-pub use sink::{Extent, InPlace, Sink};
+pub use sink::{Extent, InPlace, OnSample, Sink};
 pub use token_index::TokenIndex;
 
 use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};

@@ -4,7 +4,7 @@ use reshuffle_compression::{MARK_BYTES, is_compressed};
 use serde::{Deserialize, Serialize};
 
 use super::error::FormatError;
-use crate::key::SampleName;
+use crate::{CorpusError, key::SampleName};
 
 /// Takes one sample after another.
 pub trait Sink {
@@ -30,18 +30,21 @@ pub struct Extent {
     pub hash: [u8; 32],
 }
 
+/// Takes a file's samples in the order in which they lie there. One file may have more than fit in memory.
+pub type OnSample<'a> = &'a mut dyn FnMut(Extent) -> Result<(), CorpusError>;
+
 /// Hashes samples that will be read in place.
 pub struct InPlace<'a> {
     path: &'a [u8],
     hasher: blake3::Hasher,
     /// The first bytes of the current sample.
     start: Vec<u8>,
-    pub samples: Vec<Extent>,
+    on_sample: OnSample<'a>,
 }
 
 impl<'a> InPlace<'a> {
-    pub fn new(path: &'a [u8]) -> Self {
-        Self { path, hasher: blake3::Hasher::new(), start: Vec::new(), samples: Vec::with_capacity(1) }
+    pub fn new(path: &'a [u8], on_sample: OnSample<'a>) -> Self {
+        Self { path, hasher: blake3::Hasher::new(), start: Vec::new(), on_sample }
     }
 }
 
@@ -59,7 +62,7 @@ impl Sink for InPlace<'_> {
             return Err(FormatError::refused(problem, "rename the file"));
         }
         let (size, hash) = (self.hasher.count(), self.hasher.finalize().into());
-        self.samples.push(Extent { name, offset, size, uncompressed_size: size, hash });
+        (self.on_sample)(Extent { name, offset, size, uncompressed_size: size, hash })?;
         self.hasher.reset();
         self.start.clear();
         Ok(())

@@ -1,12 +1,16 @@
-//! A log of the files hashed so far, from which an interrupted run resumes.
+//! A log of the samples hashed so far. It keeps them out of memory, and an interrupted run resumes from it.
 //!
-//! After a magic line and the version, each record is a length and a sealed [`IndexedFile`]. The log is never
+//! After a magic line and the version, each record is a length and a sealed [`Record`]. The log is never
 //! synced: a lost or torn tail is hashed again.
 
 use std::{
     fs,
-    io::{BufReader, Read, Write},
+    io::{self, BufReader, Read, Write},
+    mem,
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use reshuffle_folder::{no_follow, refuse_planted};
@@ -14,6 +18,7 @@ use reshuffle_folder::{no_follow, refuse_planted};
 use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Selection,
+    formats::{Extent, OnSample},
     manifest::{self, beside},
     seal::{seal, unseal},
 };
@@ -21,9 +26,16 @@ use crate::{
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
 const VERSION: u8 = b'6';
 
+const LENGTH_BYTES: u64 = 8;
+const PART_SAMPLES: usize = 4096;
+
+/// One part of a file's samples. The last comes with the file, which then lists the parts before it.
+type Record = (Vec<Extent>, Option<IndexedFile>);
+
 pub struct Checkpoint {
     path: PathBuf,
     file: fs::File,
+    end: Mutex<u64>,
     /// Keys the checksums, so that records made under other settings or by another compressor fail them.
     seed: u64,
 }
@@ -50,23 +62,62 @@ impl Checkpoint {
                 file.set_len(0)
                     .and_then(|()| (&file).write_all(&header))
                     .map_err(CorpusError::writing(&path))?;
-                return Ok(Self { path, file, seed });
+                return Ok(Self { path, file, end: Mutex::new(header.len() as u64), seed });
             }
         }
         let mut good_bytes = MAGIC.len() as u64 + 1;
-        while let Some((indexed, bytes)) = read_record(&mut reader, seed) {
-            logged(indexed);
-            good_bytes += bytes;
+        while let Some(((_, last), bytes)) = read_record(&mut reader, seed) {
+            let part = good_bytes + LENGTH_BYTES..good_bytes + bytes;
+            good_bytes = part.end;
+            if let Some(mut indexed) = last {
+                indexed.parts.push(part);
+                logged(indexed);
+            }
         }
         file.set_len(good_bytes).map_err(CorpusError::writing(&path))?;
-        Ok(Self { path, file, seed })
+        Ok(Self { path, file, end: good_bytes.into(), seed })
     }
 
-    /// One write in append mode, so threads need no lock.
-    pub fn record(&self, indexed: &IndexedFile) -> Result<(), CorpusError> {
-        let sealed = seal(indexed, self.seed);
+    /// Logs the samples that `read` finds, and then the file that it returns.
+    pub fn record(
+        &self,
+        read: impl FnOnce(OnSample) -> Result<IndexedFile, CorpusError>,
+    ) -> Result<IndexedFile, CorpusError> {
+        let (mut samples, mut parts) = (Vec::new(), Vec::with_capacity(1));
+        let mut indexed = read(&mut |sample| {
+            samples.push(sample);
+            if samples.len() == PART_SAMPLES {
+                parts.push(self.append(&mem::take(&mut samples), None)?);
+            }
+            Ok(())
+        })?;
+        indexed.parts = parts;
+        let last = self.append(&samples, Some(&indexed))?;
+        indexed.parts.push(last);
+        Ok(indexed)
+    }
+
+    fn append(&self, samples: &[Extent], file: Option<&IndexedFile>) -> Result<Range<u64>, CorpusError> {
+        let sealed = seal(&(samples, file), self.seed);
         let record = [&(sealed.len() as u64).to_le_bytes()[..], &sealed].concat();
-        (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))
+        let mut end = self.end.lock().unwrap();
+        (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))?;
+        *end += record.len() as u64;
+        Ok(*end - sealed.len() as u64..*end)
+    }
+
+    /// The samples in one of a logged file's parts.
+    pub fn read(&self, part: &Range<u64>) -> Result<Vec<Extent>, CorpusError> {
+        let mut sealed = vec![0; (part.end - part.start) as usize];
+        let record = self.file.read_exact_at(&mut sealed, part.start).and_then(|()| {
+            unseal::<Record>(&sealed, self.seed)
+                .ok_or_else(|| io::Error::other("it has changed since it was written"))
+        });
+        Ok(record.map_err(|cause| CorpusError::reading(&self.path, cause))?.0)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        *self.end.lock().unwrap()
     }
 
     pub fn remove(self) {
@@ -82,10 +133,10 @@ fn read_version(reader: &mut impl Read) -> Option<u8> {
     header.strip_prefix(MAGIC).map(|version| version[0])
 }
 
-fn read_record(reader: &mut impl Read, seed: u64) -> Option<(IndexedFile, u64)> {
+fn read_record(reader: &mut impl Read, seed: u64) -> Option<(Record, u64)> {
     let (mut length, mut sealed) = ([0; 8], Vec::new());
     reader.read_exact(&mut length).ok()?;
     let length = u64::from_le_bytes(length);
     reader.take(length).read_to_end(&mut sealed).ok().filter(|&read| read as u64 == length)?;
-    Some((unseal(&sealed, seed)?, 8 + length))
+    Some((unseal(&sealed, seed)?, LENGTH_BYTES + length))
 }

@@ -8,7 +8,7 @@ use super::{
     indexed_file::{ByPath, IndexedFile},
     listing::{Listing, names},
     options::IndexOptions,
-    ranking,
+    ranking::Ranking,
     schemas::{self, SchemaCheck},
     validation,
     vetting::{Vetted, Vetting},
@@ -28,9 +28,31 @@ use crate::{
 
 /// Hundreds of threads can each hold a file of this size.
 const SMALL_FILE_BYTES: u64 = 256 << 10;
+/// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
+const LEAST_SAMPLES_A_TALLY: u64 = 8;
+/// A smaller manifest is written again in no time.
+const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
+/// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
+const MOST_CHECKPOINT_BYTES_A_SAMPLE: u64 = 4;
 
 /// Without `options.refresh`, `old` is replaced only if the samples prove the same, as after a copy or a touch.
 pub fn index(
+    source: &dyn Source,
+    old: Option<Manifest>,
+    path: &Path,
+    options: &IndexOptions,
+    meter: &ProgressMeter,
+) -> Result<Manifest, CorpusError> {
+    match index_after(source, old, path, options, meter) {
+        // Damage to the old one's entries shows only when they are to be copied.
+        Err(CorpusError::BadManifest { .. }) if options.refresh => {
+            index_after(source, None, path, options, meter)
+        }
+        outcome => outcome,
+    }
+}
+
+fn index_after(
     source: &dyn Source,
     old: Option<Manifest>,
     path: &Path,
@@ -114,8 +136,8 @@ pub fn index(
         let read = |file: File| {
             let (input, context) =
                 (Input::new(source, &file, meter), Context { conversions, ..context(&file) });
-            let indexed = IndexedFile::read(input, context, staging.as_ref())?;
-            checkpoint.record(&indexed)?;
+            let indexed = checkpoint
+                .record(|on_sample| IndexedFile::read(input, context, staging.as_ref(), on_sample))?;
             schema.map_or(Ok(()), |schema| schema.check(&indexed))?;
             meter.add(1, 0);
             Ok::<_, CorpusError>(indexed)
@@ -164,12 +186,15 @@ pub fn index(
     // No later listing may pass for this one, if a file was left out, or not read as it was listed.
     let is_in_question =
         !options.left_out.is_empty() || indexed.iter().any(|it| it.file.stamp.version.is_empty());
+    let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
+    let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
         fingerprint: fingerprint ^ u128::from(is_in_question),
         without_samples: without_samples.map(|it| it.file.clone()).collect(),
         staged: staged.collect(),
+        tallies: tallied.iter().map(|it| (it.file.clone(), it.samples)).collect(),
         compressor: reshuffle_compression::compressor(),
         schemas,
         conversions,
@@ -180,7 +205,18 @@ pub fn index(
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
     }
-    let manifest = ranking::write_manifest(source.location(), &indexed, &validation, files, path)?;
+    // After a touch the manifest stays, and so does the checkpoint, which vouches for the files' new stamps.
+    if let Some(old) = old.as_ref().filter(|old| old.path() == path)
+        && samples >= LEAST_SAMPLES_TO_KEEP
+        && checkpoint.bytes() <= MOST_CHECKPOINT_BYTES_A_SAMPLE * samples
+        && matches!(old.origin(), Origin::Files(earlier) if earlier.differs_only_in_stamps(&files))
+    {
+        return Ok(old.clone());
+    }
+    let (corpus, old) = (source.location(), old.as_ref());
+    let ranking =
+        Ranking { corpus, indexed: &indexed, checkpoint: &checkpoint, old, validation: &validation, path };
+    let manifest = ranking.write_manifest(files)?;
     checkpoint.remove();
     Ok(manifest)
 }

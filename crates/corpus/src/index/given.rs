@@ -4,10 +4,12 @@
 
 use std::{ffi::OsStr, io::BufRead, os::unix::ffi::OsStrExt, sync::atomic::AtomicBool};
 
+use rustc_hash::FxHashMap;
+
 use super::{
     checkpoint::Checkpoint,
     files::{compare_listing, passes},
-    indexed_file::{ByPath, IndexedFile},
+    indexed_file::{ByPath, IndexedFile, scan},
     listing::{self, Survey},
     options::IndexOptions,
     other_flags::OtherFlags,
@@ -15,9 +17,8 @@ use super::{
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, Selection, default_manifest_path,
     file_kind::FileKind,
-    formats::{Context, Extent, FormatError, Input, read_pieces},
-    key::SampleName,
-    manifest::{Files, Origin, beside},
+    formats::{Extent, FormatError, Input, read_pieces},
+    manifest::{Files, Origin, Tally, beside},
     parallel::on_threads,
     progress::ProgressMeter,
     source::{self, File, Patience, Source, Stamp, Storage},
@@ -81,7 +82,7 @@ pub fn check_files(
         let earlier = &expected[&file.path];
         !is_known(file, earlier) && (has_copies || is_plain_tar(earlier))
     });
-    read_and_compare(source, own, &expected, indexed, &meter)?;
+    read_and_compare(source, own, &expected, manifest, indexed, &meter)?;
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
 }
 
@@ -105,8 +106,7 @@ fn is_known(file: &File, earlier: &IndexedFile) -> bool {
 }
 
 fn is_plain_tar(file: &IndexedFile) -> bool {
-    let is_entry = |sample: &Extent| matches!(sample.name, SampleName::Stem(_));
-    FileKind::by_name(&file.file.path) == FileKind::Tar && file.samples.iter().all(is_entry)
+    FileKind::by_name(&file.file.path) == FileKind::Tar && file.samples.stems == file.samples.count
 }
 
 /// Notes the files that pass in the user's cache, if it can, so that a copy of the corpus is read once.
@@ -114,6 +114,7 @@ fn read_and_compare(
     source: &dyn Source,
     mut files: Vec<File>,
     expected: &ByPath,
+    manifest: &Manifest,
     indexed: &Files,
     meter: &ProgressMeter,
 ) -> Result<(), CorpusError> {
@@ -131,15 +132,19 @@ fn read_and_compare(
     let notes = lock.as_ref().and_then(|_| Checkpoint::open(&notes_path, selection, note).ok());
     files.retain(|file| !noted.get(&file.path).is_some_and(|earlier| is_known(file, earlier)));
 
-    let partitioning = indexed.partitioning();
+    let (partitioning, ranges) = (indexed.partitioning(), earlier_ranges(manifest, &files, expected)?);
     let check = |file: File| {
         let earlier = &expected[&file.path];
-        let now = read_again(Input::new(source, &file, meter), earlier, indexed.context(&partitioning))?;
+        let input = Input::new(source, &file, meter);
+        let now = match ranges.get(&file.path) {
+            Some(ranges) => read_ranges(input, earlier, ranges)?,
+            None => IndexedFile::tally(input, indexed.context(&partitioning))?,
+        };
         if now.samples != earlier.samples {
             return Err(source.changed(&file.path, Change::Modified));
         }
         if let Some(notes) = notes.as_ref().filter(|_| !now.file.stamp.version.is_empty()) {
-            _ = notes.record(&now);
+            _ = notes.record(|_| Ok(now));
         }
         meter.add(1, 0);
         Ok(())
@@ -151,15 +156,34 @@ fn read_and_compare(
     Ok(())
 }
 
-/// What a file now has in place of its `earlier` samples.
-fn read_again(input: Input, earlier: &IndexedFile, context: Context) -> Result<IndexedFile, CorpusError> {
-    if is_plain_tar(earlier) || earlier.copy.is_some_and(|copy| copy.bytes > 0) {
-        return IndexedFile::read(input, context, None);
+/// The samples of those `files` that are read in place, if an earlier version has divided them, perhaps in its own way.
+/// They are in the order in which they lie in their file.
+fn earlier_ranges(
+    manifest: &Manifest,
+    files: &[File],
+    expected: &ByPath,
+) -> Result<FxHashMap<Vec<u8>, Vec<Extent>>, CorpusError> {
+    let is_in_place = |it: &&IndexedFile| !is_plain_tar(it) && it.copy.is_none_or(|copy| copy.bytes == 0);
+    let in_place = files.iter().map(|file| &expected[&file.path]).filter(is_in_place);
+    let mut ranges = FxHashMap::from_iter(in_place.map(|it| (it.file.path.clone(), Vec::new())));
+    if ranges.is_empty() || !manifest.is_of_an_earlier_version() {
+        return Ok(FxHashMap::default());
     }
+    for batch in scan(manifest) {
+        for (file, sample) in batch? {
+            ranges.entry(file.path).and_modify(|samples| samples.push(sample));
+        }
+    }
+    ranges.values_mut().for_each(|samples| samples.sort_unstable_by_key(|sample| sample.offset));
+    Ok(ranges)
+}
+
+/// What a file now has in place of its `earlier` samples.
+fn read_ranges(input: Input, earlier: &IndexedFile, ranges: &[Extent]) -> Result<IndexedFile, CorpusError> {
     let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
     let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
     let mut now = IndexedFile { file: file.clone(), ..earlier.clone() };
-    hash_ranges(watched.reader(), &mut now.samples)
+    now.samples = hash_ranges(watched.reader(), ranges)
         .map_err(|error| error.about(source.name(&file.path), FileKind::Whole))?;
     if is_in_question.into_inner() {
         now.file.stamp.version.clear();
@@ -168,8 +192,8 @@ fn read_again(input: Input, earlier: &IndexedFile, context: Context) -> Result<I
 }
 
 /// `samples` are in the order in which they lie in the file.
-fn hash_ranges(mut reader: impl BufRead, samples: &mut [Extent]) -> Result<(), FormatError> {
-    let mut position = 0;
+fn hash_ranges(mut reader: impl BufRead, samples: &[Extent]) -> Result<Tally, FormatError> {
+    let (mut position, mut tally) = (0, Tally::default());
     for sample in samples {
         let mut hasher = blake3::Hasher::new();
         read_pieces(&mut reader, sample.offset.saturating_sub(position), |_| Ok(()))?;
@@ -177,7 +201,8 @@ fn hash_ranges(mut reader: impl BufRead, samples: &mut [Extent]) -> Result<(), F
             hasher.update(piece);
             Ok(())
         })?;
-        (sample.hash, position) = (hasher.finalize().into(), sample.offset + sample.size);
+        tally.add(&Extent { hash: hasher.finalize().into(), ..sample.clone() });
+        position = sample.offset + sample.size;
     }
-    Ok(())
+    Ok(tally)
 }

@@ -1,16 +1,17 @@
 //! What indexing learns of one file, by reading it or from an earlier manifest.
 
-use std::sync::atomic::AtomicBool;
+use std::{ops::Range, sync::atomic::AtomicBool};
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, CorpusError, Manifest,
     file_kind::FileKind,
-    formats::{self, Context, Extent, InPlace, Input, RowSchema, conversion_hash},
+    formats::{self, Context, Extent, InPlace, Input, OnSample, RowSchema, conversion_hash},
     key::{self, SampleName},
-    manifest::{Entry, FileNote, Files, Place, StagedCopy},
+    manifest::{Entry, FileNote, Files, Place, StagedCopy, Tally},
     progress::ProgressMeter,
     source::File,
     staging::{LockedFolder, stage_file},
@@ -19,8 +20,9 @@ use crate::{
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IndexedFile {
     pub file: File,
-    /// In the order in which they lie in the file.
-    pub samples: Vec<Extent>,
+    pub samples: Tally,
+    /// The bytes of the checkpoint that list its samples. There are none if a manifest does.
+    pub parts: Vec<Range<u64>>,
     /// Absent if the file is read in place.
     pub copy: Option<StagedCopy>,
     pub schema: Option<Box<RowSchema>>,
@@ -34,13 +36,18 @@ impl IndexedFile {
     ///
     /// A file that is replaced meanwhile would give a mixture of its versions. But new times may also mean a mere
     /// `chmod`, or a file system that makes them up, so a second pass decides.
-    pub fn read(input: Input, context: Context, staging: Option<&LockedFolder>) -> Result<Self, CorpusError> {
+    pub fn read(
+        input: Input,
+        context: Context,
+        staging: Option<&LockedFolder>,
+        on_sample: OnSample,
+    ) -> Result<Self, CorpusError> {
         let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
         let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
-        let mut indexed = Self::read_once(watched, context, staging)?;
+        let mut indexed = Self::read_once(watched, context, staging, on_sample)?;
         if is_in_question.into_inner() {
             let uncounted = ProgressMeter::new(&|_| ());
-            if Self::read_once(Input::new(source, file, &uncounted), context, None)?.samples
+            if Self::read_once(Input::new(source, file, &uncounted), context, None, &mut |_| Ok(()))?.samples
                 != indexed.samples
             {
                 return Err(source.changed(&file.path, Change::Modified));
@@ -51,75 +58,92 @@ impl IndexedFile {
         Ok(indexed)
     }
 
+    /// Reads the file only to compare it.
+    pub fn tally(input: Input, context: Context) -> Result<Self, CorpusError> {
+        Self::read(input, context, None, &mut |_| Ok(()))
+    }
+
     fn read_once(
         input: Input,
         context: Context,
         staging: Option<&LockedFolder>,
+        on_sample: OnSample,
     ) -> Result<Self, CorpusError> {
-        let file = input.file.clone();
-        let (samples, copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
-            let staged = stage_file(input, context, staging, |_| true)?;
-            (staged.samples, Some(staged.copy), staged.found)
-        } else {
-            let mut sink = InPlace::new(&input.file.path);
-            let found = formats::divide(input, context, &mut sink)?;
-            (sink.samples, None, found)
+        let (file, mut samples, mut bad_key) = (input.file.clone(), Tally::default(), None);
+        let mut on_sample = |sample: Extent| {
+            if bad_key.is_none() {
+                bad_key = Some(sample.name.key(&file.path)).filter(|key| !key::is_contained(key));
+            }
+            samples.add(&sample);
+            on_sample(sample)
         };
+        let (copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
+            let staged = stage_file(input, context, staging, |_| true, &mut on_sample)?;
+            (Some(staged.copy), staged.found)
+        } else {
+            (None, formats::divide(input, context, &mut InPlace::new(&file.path, &mut on_sample))?)
+        };
+        if let Some(key) = bad_key {
+            let problem = "cannot be a key, which is a plain relative path of at most 4,096 bytes";
+            return Err(CorpusError::unusable(input.source.name(&key), problem, "rename it"));
+        }
         let note = FileNote {
             left_out: found.left_out,
             context: context.hash(&file.path),
             conversion: conversion_hash(context.conversions, &file.path),
             ..FileNote::default()
         };
-        let indexed = Self { file, samples, copy, schema: found.schema.map(Box::new), note };
-        if let Some(key) =
-            indexed.samples.iter().map(|sample| indexed.key(sample)).find(|key| !key::is_contained(key))
-        {
-            let problem = "cannot be a key, which is a plain relative path of at most 4,096 bytes";
-            return Err(CorpusError::unusable(input.source.name(&key), problem, "rename it"));
-        }
-        Ok(indexed)
+        Ok(Self { file, samples, parts: Vec::new(), copy, schema: found.schema.map(Box::new), note })
     }
 
-    pub fn key(&self, sample: &Extent) -> Vec<u8> {
-        sample.name.key(&self.file.path)
-    }
-
-    /// Reads a manifest back into the files that it was made from.
+    /// The files that a manifest was made from.
     pub fn all_in(manifest: &Manifest, files: &Files) -> Result<ByPath, CorpusError> {
-        let empty = |file: File, copy| Self {
-            file,
-            samples: Vec::with_capacity(1),
-            copy,
-            schema: None,
-            note: FileNote::default(),
+        let empty = |file: File, copy| {
+            let (samples, parts, schema, note) = Default::default();
+            Self { file, samples, parts, copy, schema, note }
         };
         let staged = files.staged.iter().map(|staged| empty(staged.file.clone(), Some(staged.copy)));
         let in_place = files.without_samples.iter().map(|file| empty(file.clone(), None));
         let mut all: ByPath =
             staged.chain(in_place).map(|indexed| (indexed.file.path.clone(), indexed)).collect();
-        for sample in 0..manifest.sizes().all_samples() {
-            let Entry { size, uncompressed_size, hash, key, place } = manifest.entry(sample)?;
-            let Place { path_bytes, offset, stamp } = place.ok_or_else(|| manifest.damaged_at(sample))?;
-            let (path, suffix) = key.split_at(path_bytes);
-            let name = SampleName::from_key_suffix(suffix).ok_or_else(|| manifest.damaged_at(sample))?;
-            let indexed =
-                all.entry(path.into()).or_insert_with(|| empty(File { path: path.into(), stamp }, None));
-            indexed.samples.push(Extent {
-                name,
-                offset,
-                size,
-                uncompressed_size: uncompressed_size.unwrap_or(size),
-                hash,
-            });
+        for (file, tally) in &files.tallies {
+            all.entry(file.path.clone()).or_insert_with(|| empty(file.clone(), None)).samples = *tally;
+        }
+        if files.tallies.is_empty() {
+            for batch in scan(manifest) {
+                for (file, sample) in batch? {
+                    all.entry(file.path.clone()).or_insert_with(|| empty(file, None)).samples.add(&sample);
+                }
+            }
         }
         for (path, note) in &files.findings.notes {
             all.entry(path.clone()).and_modify(|indexed| indexed.note = *note);
         }
         for indexed in all.values_mut() {
             indexed.schema = files.schemas.get(indexed.note.schema).cloned().flatten().map(Box::new);
-            indexed.samples.sort_unstable_by_key(|sample| sample.offset);
         }
         Ok(all)
     }
+}
+
+/// All the samples of a manifest, in batches. Each comes with its file, which has its staged copy's stamp if it has one.
+pub fn scan(manifest: &Manifest) -> impl Iterator<Item = Result<Vec<(File, Extent)>, CorpusError>> {
+    let split = |sample, Entry { size, uncompressed_size, hash, key: mut path, place }| {
+        let Place { path_bytes, offset, stamp } = place.ok_or_else(|| manifest.damaged_at(sample))?;
+        let name =
+            SampleName::from_key_suffix(&path[path_bytes..]).ok_or_else(|| manifest.damaged_at(sample))?;
+        path.truncate(path_bytes);
+        let uncompressed_size = uncompressed_size.unwrap_or(size);
+        Ok((File { path, stamp }, Extent { name, offset, size, uncompressed_size, hash }))
+    };
+    batches_of_ids(manifest.sizes().all_samples()).map(move |ids| {
+        let entries = manifest.entries(ids.clone())?.into_par_iter().enumerate();
+        entries.map(|(index, entry)| split(ids.start + index as u64, entry)).collect()
+    })
+}
+
+/// Cuts the ids into ranges whose entries take little memory.
+pub fn batches_of_ids(samples: u64) -> impl Iterator<Item = Range<u64>> {
+    const BATCH: u64 = 1 << 16;
+    (0..samples).step_by(BATCH as usize).map(move |first| first..samples.min(first + BATCH))
 }

@@ -13,6 +13,7 @@ mod ranking;
 mod records;
 mod recover;
 mod schemas;
+mod sorter;
 mod synthetic;
 mod tar_indexes;
 mod validation;

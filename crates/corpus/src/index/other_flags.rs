@@ -71,7 +71,7 @@ impl<'a> OtherFlags<'a> {
         let partitioning = self.indexed.partitioning();
         let compare = |file: File| {
             let context = Context { selection: ours, ..self.indexed.context(&partitioning) };
-            match IndexedFile::read(Input::new(source, &file, meter), context, None) {
+            match IndexedFile::tally(Input::new(source, &file, meter), context) {
                 Err(error) if error.is_transient() => Err(error),
                 now => self.require(now.is_ok_and(|now| now.samples == own[&file.path].samples)),
             }

@@ -4,12 +4,21 @@
 //! compression, unless that misleads so much that some epochs would move most of the stored bytes. The validation split comes last, so the training samples
 //! have the ids that they would have without it.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use rayon::prelude::*;
-use reshuffle_plan::{SizeProfile, is_unbalanced_by_compression};
+use reshuffle_plan::{
+    SizeProfile, SizeProfileBuilder,
+    grid::{GridError, GridSpec},
+    is_unbalanced_by_compression,
+};
+use rustc_hash::FxHashMap;
 
-use super::indexed_file::IndexedFile;
+use super::{
+    checkpoint::Checkpoint,
+    indexed_file::{IndexedFile, scan},
+    sorter::{Rank, Sorted, Sorter},
+};
 use crate::{
     CorpusError, Location, Manifest,
     filter::Filter,
@@ -19,87 +28,128 @@ use crate::{
     source::Stamp,
 };
 
-pub fn write_manifest(
-    corpus: &Location,
-    indexed: &[IndexedFile],
-    validation: &Filter,
-    mut files: Files,
-    path: &Path,
-) -> Result<Manifest, CorpusError> {
-    let mut ranked = rank(indexed, validation, |sample| sample.uncompressed_size);
-    files.findings.by_stored_size = compress_unevenly(&ranked);
-    if files.findings.by_stored_size {
-        drop(ranked);
-        ranked = rank(indexed, validation, |sample| sample.size);
+/// Of the checkpoint's parts. They hold up to a million samples.
+const PARTS_AT_ONCE: usize = 256;
+
+/// Its file's place in [`Ranking::indexed`], and where it lies there.
+type Sample = (usize, Extent);
+
+pub struct Ranking<'a> {
+    pub corpus: &'a Location,
+    pub indexed: &'a [IndexedFile],
+    /// Has the samples of the files that have `parts`.
+    pub checkpoint: &'a Checkpoint,
+    /// Has those of the others.
+    pub old: Option<&'a Manifest>,
+    pub validation: &'a Filter,
+    pub path: &'a Path,
+}
+
+impl Ranking<'_> {
+    pub fn write_manifest(&self, mut files: Files) -> Result<Manifest, CorpusError> {
+        self.check_count()?;
+        let failed = CorpusError::writing(self.path);
+        let mut sorted = self.sort(|sample| sample.uncompressed_size)?;
+        let (mut sizes, slot_bytes) = self.measure(&sorted).map_err(&failed)?;
+        files.findings.by_stored_size = self.compress_unevenly(&sorted, &sizes).map_err(&failed)?;
+        if files.findings.by_stored_size {
+            drop(sorted);
+            sorted = self.sort(|sample| sample.size)?;
+            (sizes, _) = self.measure(&sorted).map_err(&failed)?;
+        }
+        let draft = Draft { origin: Origin::Files(files), sizes, slot_bytes };
+        draft.write(self.path, self.batches(&sorted), |(_, sample)| self.entry(sample))
     }
-    let corpus = corpus.to_string();
-    let training = ranked.partition_point(|it| !it.order.is_validation);
-    let samples = match u32::try_from(ranked.len()) {
-        Ok(_) if training == 0 => return Err(CorpusError::Empty { corpus }),
-        Ok(samples) => samples,
-        Err(_) => return Err(CorpusError::unusable(corpus, "has 2^32 samples or more", "split it")),
-    };
-    let entry = |id: u64| {
-        let Ranked { file: indexed, sample, .. } = ranked[id as usize];
-        let stamp =
-            indexed.copy.map_or_else(|| indexed.file.stamp.clone(), |copy| Stamp::of_any_version(copy.bytes));
+
+    fn check_count(&self) -> Result<(), CorpusError> {
+        let training = self.indexed.iter().filter(|it| !self.validation.matches(&it.file.path));
+        let corpus = self.corpus.to_string();
+        match training.map(|it| it.samples.count).sum() {
+            0 => Err(CorpusError::Empty { corpus }),
+            1..=GridSpec::MAX_SAMPLES => Ok(()),
+            samples => {
+                let problem = format!("is refused: {}", GridError::TooManySamples(samples));
+                Err(CorpusError::unusable(corpus, problem, "split it"))
+            }
+        }
+    }
+
+    fn sort(&self, size: fn(&Extent) -> u64) -> Result<Sorted<Sample>, CorpusError> {
+        let failed = CorpusError::writing(self.path);
+        let split = Vec::from_iter(self.indexed.iter().map(|it| self.validation.matches(&it.file.path)));
+        let ranked = |sample: Sample| {
+            let tie_break = key::tie_break(&self.key(&sample));
+            (Rank { is_validation: split[sample.0], size: size(&sample.1), tie_break }, sample)
+        };
+        let (mut sorter, files) =
+            (Sorter::beside(self.path).map_err(&failed)?, self.indexed.iter().enumerate());
+
+        let parts = files.clone().flat_map(|(file, it)| it.parts.iter().map(move |part| (file, part)));
+        for parts in Vec::from_iter(parts).chunks(PARTS_AT_ONCE) {
+            let read = parts.par_iter().map(|&(file, part)| {
+                Ok(Vec::from_iter(
+                    self.checkpoint.read(part)?.into_iter().map(|sample| ranked((file, sample))),
+                ))
+            });
+            let read = read.collect::<Result<Vec<_>, CorpusError>>()?;
+            sorter.extend(read.into_par_iter().flatten_iter()).map_err(&failed)?;
+        }
+
+        let kept = files.filter(|(_, it)| it.parts.is_empty()).map(|(file, it)| (&it.file.path, file));
+        let kept: FxHashMap<_, _> = kept.collect();
+        for batch in self.old.filter(|_| !kept.is_empty()).into_iter().flat_map(scan) {
+            let samples =
+                batch?.into_par_iter().filter_map(|(file, sample)| Some((*kept.get(&file.path)?, sample)));
+            sorter.extend(samples.map(ranked)).map_err(&failed)?;
+        }
+        sorter.finish().map_err(&failed)
+    }
+
+    fn batches(&self, sorted: &Sorted<Sample>) -> impl Iterator<Item = io::Result<Vec<(Rank, Sample)>>> {
+        sorted.batches(|a, b| self.key(a).cmp(&self.key(b)))
+    }
+
+    /// Returns the samples' sizes, and the width of a slot.
+    fn measure(&self, sorted: &Sorted<Sample>) -> io::Result<(SizeProfile, usize)> {
+        let (mut splits, mut widest, mut total) = (<[SizeProfileBuilder; 2]>::default(), 0, 0);
+        for batch in self.batches(sorted) {
+            let batch = batch?;
+            for (rank, (_, sample)) in &batch {
+                splits[usize::from(rank.is_validation)].push(rank.size, sample.size);
+            }
+            let widths = batch.into_par_iter().map(|(_, sample)| self.entry(&sample).slot_bytes());
+            let (most, sum) = widths.map(|it| (it, it)).reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
+            (widest, total) = (widest.max(most), total + sum);
+        }
+        let [training, validation] = splits.map(SizeProfileBuilder::finish);
+        let sizes = training.with_validation(validation);
+        // A few very long keys spill instead of widening every slot.
+        let slot_bytes = widest.min(total / sizes.all_samples() as usize * 3 / 2);
+        Ok((sizes, slot_bytes))
+    }
+
+    fn compress_unevenly(&self, sorted: &Sorted<Sample>, sizes: &SizeProfile) -> io::Result<bool> {
+        let (uncompressed, mut outcome) = (sizes.uncompressed(), Ok(()));
+        let samples =
+            self.batches(sorted).map_while(|it| it.map_err(|cause| outcome = Err(cause)).ok()).flatten();
+        let is_uneven = uncompressed != sizes.clone().without_validation()
+            && is_unbalanced_by_compression(&uncompressed, samples.map(|(_, (_, sample))| sample.size));
+        outcome.map(|()| is_uneven)
+    }
+
+    fn key(&self, (file, sample): &Sample) -> Vec<u8> {
+        sample.name.key(&self.indexed[*file].file.path)
+    }
+
+    fn entry(&self, whole @ (file, sample): &Sample) -> Entry {
+        let IndexedFile { file, copy, .. } = &self.indexed[*file];
+        let stamp = copy.map_or_else(|| file.stamp.clone(), |copy| Stamp::of_any_version(copy.bytes));
         Entry {
             size: sample.size,
             uncompressed_size: Some(sample.uncompressed_size).filter(|&size| size != sample.size),
             hash: sample.hash,
-            key: indexed.key(sample),
-            place: Some(Place { path_bytes: indexed.file.path.len(), offset: sample.offset, stamp }),
+            key: self.key(whole),
+            place: Some(Place { path_bytes: file.path.len(), offset: sample.offset, stamp }),
         }
-    };
-    // A few very long keys spill instead of widening every slot.
-    let widths =
-        (0..samples).into_par_iter().map(|id| entry(id.into()).slot_bytes()).map(|width| (width, width));
-    let (widest, total) = widths.reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
-    let slot_bytes = widest.min(total / ranked.len() * 3 / 2);
-
-    let [sizes, split] = [&ranked[..training], &ranked[training..]].map(|ranked| {
-        SizeProfile::of(ranked.len() as u64, |id| ranked[id as usize].order.size)
-            .compressed(|id| ranked[id as usize].sample.size)
-    });
-    let sizes = sizes.with_validation(split);
-    Draft { origin: Origin::Files(files), sizes, slot_bytes, entry: &entry }.write(path)
-}
-
-/// What samples are sorted by. Fields are compared in this order.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct SortKey {
-    is_validation: bool,
-    size: u64,
-    tie_break: u64,
-}
-
-struct Ranked<'a> {
-    order: SortKey,
-    file: &'a IndexedFile,
-    sample: &'a Extent,
-}
-
-fn rank<'a>(indexed: &'a [IndexedFile], validation: &Filter, size: fn(&Extent) -> u64) -> Vec<Ranked<'a>> {
-    let mut ranked: Vec<_> = indexed
-        .par_iter()
-        .flat_map_iter(|file| {
-            let is_validation = validation.matches(&file.file.path);
-            file.samples.iter().map(move |sample| {
-                let tie_break = key::tie_break(&file.key(sample));
-                Ranked { order: SortKey { is_validation, size: size(sample), tie_break }, file, sample }
-            })
-        })
-        .collect();
-    ranked.par_sort_unstable_by(|a, b| {
-        a.order.cmp(&b.order).then_with(|| a.file.key(a.sample).cmp(&b.file.key(b.sample)))
-    });
-    ranked
-}
-
-fn compress_unevenly(ranked: &[Ranked]) -> bool {
-    let training = &ranked[..ranked.partition_point(|it| !it.order.is_validation)];
-    let is_compressed = training.iter().any(|Ranked { sample, .. }| sample.size != sample.uncompressed_size);
-    let uncompressed =
-        || SizeProfile::of(training.len() as u64, |id| training[id as usize].sample.uncompressed_size);
-    is_compressed && is_unbalanced_by_compression(&uncompressed(), |id| training[id as usize].sample.size)
+    }
 }

@@ -33,13 +33,13 @@ pub fn index_the_oldest(
         return Ok(whole);
     }
     let files = IndexedFile::all_in(&whole, indexed)?.into_values().collect();
-    let dated = |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.len()));
+    let dated = |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.count));
     let mut files = on_threads(source.useful_concurrency(), files, dated)?;
     files.sort_unstable();
     let mut count = 0;
     for (_, path, more) in files {
         count += more;
-        if count > samples as usize {
+        if count > samples {
             options.left_out.insert(path);
         }
     }

@@ -1,10 +1,14 @@
 //! Indexes a generated corpus.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use rayon::prelude::*;
-use reshuffle_plan::SizeProfile;
+use reshuffle_plan::{SizeProfile, SizeProfileBuilder};
 
+use super::{
+    indexed_file::batches_of_ids,
+    sorter::{Rank, Sorted, Sorter},
+};
 use crate::{
     CorpusError, IndexStage, Manifest, Synthetic, key,
     manifest::{Draft, Entry, Origin},
@@ -19,18 +23,16 @@ pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Resul
             "change that",
         )
     })?;
-    let rank = |number| (synthetic.size(number), key::tie_break(&Synthetic::key(number)), number);
-    let mut ranked: Vec<_> = (0..synthetic.samples).into_par_iter().map(rank).collect();
-    ranked.par_sort_unstable();
-    let sizes = SizeProfile::of(synthetic.samples, |sample| ranked[sample as usize].0);
-
-    meter.begin(IndexStage::Hashing, synthetic.samples, sizes.bytes());
-    let entry = |sample| {
-        let (size, _, number) = ranked[sample as usize];
-        let hash = synthetic.hash(number);
-        meter.add(1, size);
-        Entry { size, uncompressed_size: None, hash, key: Synthetic::key(number), place: None }
+    let origin = Origin::Synthetic(*synthetic);
+    let entry = |&(rank, number): &(Rank, u64)| {
+        meter.add(1, rank.size);
+        Entry::generated(synthetic, number)
     };
+    if synthetic.is_computed {
+        return Draft { origin, sizes: synthetic.sizes(), slot_bytes: 0 }.write(path, [], entry);
+    }
+    let (sorted, sizes) = sort(synthetic, path).map_err(CorpusError::writing(path))?;
+    meter.begin(IndexStage::Hashing, synthetic.samples, sizes.bytes());
     let widest = Entry {
         size: sizes.largest(),
         uncompressed_size: None,
@@ -38,8 +40,24 @@ pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Resul
         key: Synthetic::key(synthetic.samples),
         place: None,
     };
-    let origin = Origin::Synthetic(*synthetic);
-    let manifest = Draft { origin, sizes, slot_bytes: widest.slot_bytes(), entry: &entry }.write(path)?;
+    let draft = Draft { origin, sizes, slot_bytes: widest.slot_bytes() };
+    let manifest = draft.write(path, sorted.batches(u64::cmp), entry)?;
     meter.report();
     Ok(manifest)
+}
+
+/// Ranks the files' numbers as a folder of those files would be ranked.
+fn sort(synthetic: &Synthetic, path: &Path) -> io::Result<(Sorted<u64>, SizeProfile)> {
+    let ranked = |number| {
+        let tie_break = key::tie_break(&Synthetic::key(number));
+        (Rank { is_validation: false, size: synthetic.size(number), tie_break }, number)
+    };
+    let (mut sorter, mut sizes) = (Sorter::beside(path)?, SizeProfileBuilder::default());
+    batches_of_ids(synthetic.samples)
+        .try_for_each(|numbers| sorter.extend(numbers.into_par_iter().map(ranked)))?;
+    let sorted = sorter.finish()?;
+    for batch in sorted.batches(u64::cmp) {
+        batch?.iter().for_each(|(rank, _)| sizes.push(rank.size, rank.size));
+    }
+    Ok((sorted, sizes.finish()))
 }

@@ -26,7 +26,7 @@ struct StoredSummary {
 
 #[derive(Deserialize)]
 enum StoredOrigin {
-    Synthetic(Synthetic),
+    Synthetic { samples: u64, mean_bytes: u64, sigma: f64, seed: u64 },
     Files(Box<StoredFiles>),
 }
 
@@ -71,7 +71,9 @@ pub fn summary(sealed: &[u8], version: u8) -> Option<Summary> {
     };
     let StoredSummary { digest, sizes, slot_bytes, salt, origin } = stored;
     let origin = match origin {
-        StoredOrigin::Synthetic(synthetic) => Origin::Synthetic(synthetic),
+        StoredOrigin::Synthetic { samples, mean_bytes, sigma, seed } => {
+            Origin::Synthetic(Synthetic::new(samples, mean_bytes, sigma, seed))
+        }
         StoredOrigin::Files(stored) => Origin::Files(files(*stored, additions, encoding)),
     };
     Some(Summary { digest, sizes, slot_bytes, salt, origin })
@@ -103,6 +105,7 @@ fn files(stored: StoredFiles, additions: Additions, encoding: Encoding) -> Files
         fingerprint: stored.fingerprint,
         without_samples: stored.without_samples,
         staged: stored.staged,
+        tallies: Vec::new(),
         compressor: stored.compressor,
         schemas: Vec::new(),
         conversions: Conversions::new(),

@@ -11,7 +11,7 @@
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
-use super::{earlier, parts::Mixed};
+use super::{earlier, parts::Mixed, tally::Tally};
 use crate::{
     Selection, Synthetic,
     doubt::Doubt,
@@ -62,6 +62,8 @@ pub struct Files {
     pub without_samples: Vec<File>,
     /// Sorted by path.
     pub staged: Vec<StagedFile>,
+    /// Of every file, so that one can be checked without the entries. Empty if files have only a few samples each.
+    pub tallies: Vec<(File, Tally)>,
     /// What compressed the staged samples.
     pub compressor: String,
     /// Each schema that a file has. `None` is that of a file with no rows.
@@ -143,6 +145,20 @@ impl Files {
         }
     }
 
+    /// Whether the two are known to have the same samples, and the same was found of them.
+    pub fn differs_only_in_stamps(&self, other: &Self) -> bool {
+        let unstamped = |files: &Self| {
+            let mut files = Self { fingerprint: 0, ..files.clone() };
+            // This follows from the samples.
+            files.findings.by_stored_size = false;
+            let (staged, tallied) = (files.staged.iter_mut(), files.tallies.iter_mut());
+            let all = staged.map(|it| &mut it.file).chain(tallied.map(|it| &mut it.0));
+            all.chain(&mut files.without_samples).for_each(|file| file.stamp.version.clear());
+            files
+        };
+        !self.tallies.is_empty() && unstamped(self) == unstamped(other)
+    }
+
     pub fn staged_file(&self, path: &[u8]) -> Option<&StagedFile> {
         let found = self.staged.binary_search_by(|staged| staged.file.path[..].cmp(path));
         found.ok().map(|index| &self.staged[index])
@@ -155,6 +171,14 @@ impl Origin {
         let Self::Files(files) = self else { return true };
         let staged = files.staged.iter().map(|staged| &staged.file);
         staged.chain(&files.without_samples).all(|file| key::is_contained(&file.path))
+    }
+
+    /// The corpus, if its entries are computed and so have no slots.
+    pub fn computed(&self) -> Option<&Synthetic> {
+        match self {
+            Self::Synthetic(synthetic) if synthetic.is_computed => Some(synthetic),
+            _ => None,
+        }
     }
 
     pub fn selection(&self) -> Selection {
@@ -193,6 +217,12 @@ pub struct Place {
 }
 
 impl Entry {
+    /// Of the file with this number.
+    pub fn generated(synthetic: &Synthetic, number: u64) -> Self {
+        let (size, hash, key) = (synthetic.size(number), synthetic.hash(number), Synthetic::key(number));
+        Self { size, uncompressed_size: None, hash, key, place: None }
+    }
+
     /// Whether it stays inside the corpus and its file. The checksum does not show that, since anyone can forge one.
     pub fn is_valid(&self) -> bool {
         let inside_its_file = |place: &Place| {

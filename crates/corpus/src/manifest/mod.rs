@@ -5,6 +5,7 @@ mod format;
 mod parts;
 mod read;
 mod shared;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -15,4 +16,5 @@ pub(crate) use format::{
 pub(crate) use parts::{Part, key_under, locate, write_mixture};
 pub use read::Manifest;
 pub use shared::SharedManifest;
+pub(crate) use tally::Tally;
 pub(crate) use write::{Draft, beside};

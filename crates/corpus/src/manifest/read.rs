@@ -9,6 +9,7 @@ use std::{
     sync::Arc,
 };
 
+use rayon::prelude::*;
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 
 use super::format::{
@@ -172,20 +173,34 @@ impl Manifest {
     }
 
     pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
-        let Summary { sizes, slot_bytes, salt, .. } = &self.0.summary;
-        if sample >= sizes.all_samples() {
+        if sample >= self.sizes().all_samples() {
             return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
         }
-        let read = |offset, bytes| {
-            let mut sealed = vec![0; bytes];
-            match self.0.file.read_exact_at(&mut sealed, self.0.start.saturating_add(offset)) {
-                Ok(()) => Ok(unseal(&sealed, slot_seed(*salt, sample))),
-                Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => Ok(None),
-                Err(cause) => Err(CorpusError::reading(self.path(), cause)),
+        match self.origin().computed() {
+            Some(synthetic) => Ok(Entry::generated(synthetic, sample)),
+            None => self.entry_in(&self.slots(sample..sample + 1)?, sample),
+        }
+    }
+
+    /// Takes one read for all of them. They must have slots.
+    pub(crate) fn entries(&self, ids: Range<SampleId>) -> Result<Vec<Entry>, CorpusError> {
+        let slots = self.slots(ids.clone())?;
+        let slots = slots.par_chunks(self.0.summary.slot_bytes).enumerate();
+        slots.map(|(index, slot)| self.entry_in(slot, ids.start + index as u64)).collect()
+    }
+
+    fn slots(&self, Range { start, end }: Range<SampleId>) -> Result<Vec<u8>, CorpusError> {
+        let slot_bytes = self.0.summary.slot_bytes;
+        self.read(start, slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
+    }
+
+    fn entry_in(&self, slot: &[u8], sample: SampleId) -> Result<Entry, CorpusError> {
+        let Summary { sizes, salt, .. } = &self.0.summary;
+        let seed = slot_seed(*salt, sample);
+        let slot = match unseal(slot, seed) {
+            Some(Slot::Spilled { offset, bytes }) if bytes <= MAX_ENTRY_BYTES => {
+                unseal(&self.read(sample, offset, bytes)?, seed)
             }
-        };
-        let slot = match read(slot_offset(sample, *slot_bytes), *slot_bytes)? {
-            Some(Slot::Spilled { offset, bytes }) if bytes <= MAX_ENTRY_BYTES => read(offset, bytes)?,
             slot => slot,
         };
         match slot {
@@ -193,6 +208,15 @@ impl Manifest {
                 Ok(entry)
             }
             _ => Err(self.damaged_at(sample)),
+        }
+    }
+
+    fn read(&self, sample: SampleId, offset: u64, bytes: usize) -> Result<Vec<u8>, CorpusError> {
+        let mut read = vec![0; bytes];
+        match self.0.file.read_exact_at(&mut read, self.0.start.saturating_add(offset)) {
+            Ok(()) => Ok(read),
+            Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => Err(self.damaged_at(sample)),
+            Err(cause) => Err(CorpusError::reading(self.path(), cause)),
         }
     }
 
@@ -232,11 +256,11 @@ fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summ
     let mut sealed = vec![0; length as usize];
     file.read_exact_at(&mut sealed, start).ok()?;
     Summary::unseal(&sealed, version).filter(|summary| {
+        let slots = if summary.origin.computed().is_some() { 0 } else { summary.sizes.all_samples() };
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
-            && slot_offset(summary.sizes.all_samples(), summary.slot_bytes)
-                <= start.saturating_sub(within.start)
+            && slot_offset(slots, summary.slot_bytes) <= start.saturating_sub(within.start)
     })
 }
 

@@ -15,8 +15,8 @@ use crate::{
 
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
     let origin = Origin::Files(Files::default());
-    Draft { origin, sizes: SizeProfile::of(samples.into(), |_| 6), slot_bytes: 64, entry }
-        .write(path)
+    Draft { origin, sizes: SizeProfile::of(samples.into(), |_| 6), slot_bytes: 64 }
+        .write(path, [Ok(Vec::from_iter(0..samples.into()))], |&id| entry(id))
         .unwrap()
 }
 
@@ -143,8 +143,8 @@ fn with_staged(path: &Path, paths: impl Iterator<Item = Vec<u8>>) -> Result<Mani
     let copy = StagedCopy { bytes: 6, hash: [0; 16] };
     let staged = paths.map(|path| StagedFile { file: File { path, stamp: Stamp::of_any_version(6) }, copy });
     let origin = Origin::Files(Files { staged: staged.collect(), ..Files::default() });
-    Draft { origin, sizes: SizeProfile::of(1, |_| 6), slot_bytes: 64, entry: &|_| entry(b"a", 1, 0) }
-        .write(path)
+    Draft { origin, sizes: SizeProfile::of(1, |_| 6), slot_bytes: 64 }
+        .write(path, [Ok(vec![()])], |()| entry(b"a", 1, 0))
 }
 
 #[test]

@@ -23,13 +23,11 @@ use crate::{CorpusError, seal::seal};
 const BLOCK_SAMPLES: u64 = 4096;
 
 /// A manifest that is ready to be written.
-pub struct Draft<'a> {
+pub struct Draft {
     pub origin: Origin,
     pub sizes: SizeProfile,
     /// Longer entries cost a second read.
     pub slot_bytes: usize,
-    /// Called once for each sample, from many threads.
-    pub entry: &'a (dyn Fn(SampleId) -> Entry + Sync),
 }
 
 /// The path of one of the manifest's companion files.
@@ -39,12 +37,17 @@ pub fn beside(manifest: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
-impl Draft<'_> {
-    /// The caller holds the manifest's lock.
-    pub fn write(self, path: &Path) -> Result<Manifest, CorpusError> {
+impl Draft {
+    /// `batches` has the samples in the order of their ids. The caller holds the manifest's lock.
+    pub fn write<T: Sync>(
+        self,
+        path: &Path,
+        batches: impl IntoIterator<Item = io::Result<Vec<T>>>,
+        entry: impl Fn(&T) -> Entry + Sync,
+    ) -> Result<Manifest, CorpusError> {
         let unfinished = beside(path, ".unfinished");
         // The folder is not synced: if the rename is lost, the corpus is only indexed again.
-        let written = self.write_to(&unfinished).and_then(|()| fs::rename(&unfinished, path));
+        let written = self.write_to(&unfinished, batches, entry).and_then(|()| fs::rename(&unfinished, path));
         if written.is_err() {
             let _ = fs::remove_file(&unfinished);
         }
@@ -52,8 +55,13 @@ impl Draft<'_> {
         Manifest::open(path)
     }
 
-    fn write_to(self, path: &Path) -> io::Result<()> {
-        let samples = self.sizes.all_samples();
+    fn write_to<T: Sync>(
+        self,
+        path: &Path,
+        batches: impl IntoIterator<Item = io::Result<Vec<T>>>,
+        entry: impl Fn(&T) -> Entry + Sync,
+    ) -> io::Result<()> {
+        let samples = if self.origin.computed().is_some() { 0 } else { self.sizes.all_samples() };
         let slot_bytes = self.slot_bytes.clamp(MIN_SLOT_BYTES, MAX_ENTRY_BYTES);
         let table = Table {
             file: create_anew(path, 0o664)?,
@@ -62,13 +70,27 @@ impl Draft<'_> {
             end: slot_offset(samples, slot_bytes).into(),
         };
         table.file.write_all_at(&[&MAGIC[..], &[VERSION]].concat(), 0)?;
-        let blocks = (0..samples.div_ceil(BLOCK_SAMPLES)).into_par_iter().map(|block| {
-            let first = block * BLOCK_SAMPLES;
-            let ids = first..first.saturating_add(BLOCK_SAMPLES).min(samples);
-            table.write_block(first, ids.into_par_iter().map(self.entry).collect())
-        });
-        let blocks: Vec<[u8; 32]> = blocks.collect::<io::Result<_>>()?;
-        let mut covered = [blocks.as_flattened(), &self.origin.selection().identity()].concat();
+        let (mut covered, mut written, mut pending) = (Vec::new(), 0, Vec::new());
+        for batch in batches {
+            pending.extend(batch?);
+            let count = pending.len() as u64;
+            let count = if written + count == samples { count } else { count - count % BLOCK_SAMPLES };
+            let blocks = pending[..count as usize].par_chunks(BLOCK_SAMPLES as usize).enumerate();
+            let hashes = blocks.map(|(index, block)| {
+                table.write_block(
+                    written + index as u64 * BLOCK_SAMPLES,
+                    block.par_iter().map(&entry).collect(),
+                )
+            });
+            covered.extend(hashes.collect::<io::Result<Vec<_>>>()?.as_flattened());
+            pending.drain(..count as usize);
+            written += count;
+        }
+        assert_eq!(written, samples, "the profile is of these samples");
+        covered.extend(self.origin.selection().identity());
+        if let Some(synthetic) = self.origin.computed() {
+            covered.extend(format!("\0{synthetic}").bytes());
+        }
         // The ids may be the same either way, but the slices are not.
         if matches!(&self.origin, Origin::Files(files) if files.findings.by_stored_size) {
             covered.extend(b"\0by stored size");

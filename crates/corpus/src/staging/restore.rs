@@ -71,7 +71,13 @@ pub fn restore(
     let context = files.context(&partitioning);
     on_threads(FILES_AT_ONCE, missing, |StagedFile { file, copy }| {
         let file = File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) };
-        let made = stage_file(Input::new(source, &file, meter), context, Some(locked), |made| made == copy)?;
+        let made = stage_file(
+            Input::new(source, &file, meter),
+            context,
+            Some(locked),
+            |made| made == copy,
+            &mut |_| Ok(()),
+        )?;
         meter.add(1, 0);
         if made.copy == *copy { Ok(()) } else { Err(mismatch(source, files, &file.path)) }
     })?;

@@ -13,7 +13,7 @@ use reshuffle_folder::create_anew;
 use super::folder::LockedFolder;
 use crate::{
     CorpusError,
-    formats::{self, Context, Extent, FormatError, Found, Input, Sink},
+    formats::{self, Context, Extent, FormatError, Found, Input, OnSample, Sink},
     key::SampleName,
     manifest::StagedCopy,
 };
@@ -22,11 +22,10 @@ use crate::{
 pub const FILES_AT_ONCE: usize = 8;
 /// So much is gathered before it is compressed on all cores.
 const BATCH_BYTES: u64 = 4 << 20;
-/// About what indexing keeps in memory for each sample. Counting it catches a bomb made of tiny rows.
+/// About what indexing writes to the disk for each sample. Counting it catches a bomb made of tiny rows.
 const BYTES_A_SAMPLE: u64 = 128;
 
 pub struct Staged {
-    pub samples: Vec<Extent>,
     pub copy: StagedCopy,
     pub found: Found,
 }
@@ -38,13 +37,15 @@ pub fn stage_file(
     context: Context,
     folder: Option<&LockedFolder>,
     is_wanted: impl Fn(&StagedCopy) -> bool,
+    on_sample: OnSample,
 ) -> Result<Staged, CorpusError> {
-    let Some(folder) = folder else { return write_copy(input, context, &mut |_| Ok(())) };
+    let Some(folder) = folder else { return write_copy(input, context, &mut |_| Ok(()), on_sample) };
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
     let failed = |cause: io::Error| folder.write_error(&name, cause);
-    let write_and_rename = || {
+    let mut write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
-        let staged = write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed))?;
+        let staged =
+            write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed), on_sample)?;
         if is_wanted(&staged.copy) {
             file.flush()
                 .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
@@ -59,27 +60,39 @@ pub fn stage_file(
 
 type Output<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), CorpusError>;
 
-fn write_copy<'a>(input: Input<'a>, context: Context, output: Output<'a>) -> Result<Staged, CorpusError> {
-    let (current, batch, samples) = Default::default();
-    let mut writer =
-        Writer { input, output, current, batch, samples, bytes: 0, unpacked_bytes: 0, flushed_at: 0 };
+fn write_copy<'a>(
+    input: Input<'a>,
+    context: Context,
+    output: Output<'a>,
+    on_sample: OnSample<'a>,
+) -> Result<Staged, CorpusError> {
+    let (current, batch, hasher, mut hash): (_, _, _, [u8; 16]) = Default::default();
+    let mut writer = Writer {
+        input,
+        output,
+        on_sample,
+        current,
+        batch,
+        hasher,
+        bytes: 0,
+        unpacked_bytes: 0,
+        flushed_at: 0,
+    };
     let found = formats::divide(input, context, &mut writer)?;
     writer.flush()?;
-    let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; 16]);
-    for sample in &writer.samples {
-        hasher.update(&sample.hash);
-    }
-    hasher.finalize_xof().fill(&mut hash);
-    Ok(Staged { samples: writer.samples, copy: StagedCopy { bytes: writer.bytes, hash }, found })
+    writer.hasher.finalize_xof().fill(&mut hash);
+    Ok(Staged { copy: StagedCopy { bytes: writer.bytes, hash }, found })
 }
 
 struct Writer<'a> {
     input: Input<'a>,
     output: Output<'a>,
+    on_sample: OnSample<'a>,
     current: Vec<u8>,
     /// Samples that have ended, and are not yet compressed.
     batch: Vec<(SampleName, Vec<u8>)>,
-    samples: Vec<Extent>,
+    /// Of the samples' hashes.
+    hasher: blake3::Hasher,
     /// Of the copy so far.
     bytes: u64,
     unpacked_bytes: u64,
@@ -100,7 +113,8 @@ impl Writer<'_> {
         };
         for (extent, stored) in self.batch.par_drain(..).map(store).collect::<Vec<_>>() {
             (self.output)(&stored)?;
-            self.samples.push(Extent { offset: self.bytes, ..extent });
+            self.hasher.update(&extent.hash);
+            (self.on_sample)(Extent { offset: self.bytes, ..extent })?;
             self.bytes += stored.len() as u64;
         }
         self.flushed_at = self.unpacked_bytes;

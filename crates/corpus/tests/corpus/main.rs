@@ -2,6 +2,7 @@
 
 mod conformance;
 mod folders;
+mod large;
 mod pinning;
 mod s3;
 mod shards;

@@ -6,7 +6,7 @@ use crate::support::*;
 fn a_synthetic_corpus_equals_the_folder_that_it_writes() {
     for (samples, mean_bytes, sigma) in [(300, 20_000, 1.5), (5000, 3, 1.0), (50, 64, 0.0), (1, 0, 0.0)] {
         in_folder(|folder| {
-            let synthetic = Synthetic { samples, mean_bytes, sigma, seed: 9 };
+            let synthetic = Synthetic::new(samples, mean_bytes, sigma, 9);
             let location = Location::Synthetic(synthetic);
             let manifest =
                 index(&location, &folder.scratch.join("m"), &IndexOptions::default(), &|_| ()).unwrap();
@@ -34,4 +34,25 @@ fn another_corpuss_manifest_is_refused() {
         }
         assert_ne!(corpus.refresh().0.unwrap().digest(), manifest.digest());
     });
+}
+
+#[test]
+fn sixteen_billion_samples_need_no_index_and_one_more_is_refused() {
+    in_folder(|mut corpus| {
+        let digests = [0, 1].map(|seed| {
+            corpus.location =
+                format!("synthetic:samples=16000000000,size=99,sigma=1,seed={seed}").parse().unwrap();
+            let manifest = corpus.refresh().0.unwrap();
+            assert!(corpus.manifest_path().metadata().unwrap().len() < 10_000);
+            let samples = open(&corpus.location, manifest.clone(), &corpus.staging_path()).unwrap();
+            for id in [0, 1 << 32, 15_999_999_999] {
+                let label = samples.label(id).unwrap();
+                assert_eq!(label.key, id.to_string().as_bytes());
+                assert_eq!(blake3::hash(&read(&*samples, &label).unwrap()), label.hash);
+            }
+            manifest.digest()
+        });
+        assert_ne!(digests[0], digests[1]);
+    });
+    assert!("synthetic:samples=16000000001,size=9".parse::<Location>().unwrap_err().contains("16 billion"));
 }

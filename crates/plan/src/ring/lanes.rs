@@ -12,7 +12,7 @@ use super::{
     strata::strata,
 };
 use crate::{
-    Epoch, JobSpec, NarrowId, Permutation, RandomKey, SampleId, SchemeKind, SizeProfile,
+    Epoch, JobSpec, NarrowId, Permutation, RandomKey, SchemeKind, SizeProfile,
     seats::{Seat, Stratum},
     segments::{HEADER_BYTES, Segments, link_bytes},
 };
@@ -189,16 +189,20 @@ impl Lanes {
 /// Whether the default ring, whose phases hold equal bytes before compression, has one that holds over twice its share
 /// of the stored bytes. Its epochs would come near to half of uncoded delivery, or exceed it.
 ///
-/// Slices depend on the answer, so it must never change.
+/// Slices depend on the answer, so it must never change. `stored_sizes` go by id. A corpus too large for a ring has no phases.
 pub fn is_unbalanced_by_compression(
     uncompressed: &SizeProfile,
-    stored_size: impl Fn(SampleId) -> u64,
+    stored_sizes: impl Iterator<Item = u64>,
 ) -> bool {
+    let Ok(samples) = NarrowId::try_from(uncompressed.samples()) else { return false };
     let lanes = Lanes::new(&JobSpec::of_sizes(SchemeKind::Ring, 2.0, uncompressed.clone()));
     // Exact, since a profile's runs would hide what differs within them.
-    let mut stored_before = vec![0];
-    for sample in 0..uncompressed.samples() {
-        stored_before.push(stored_before[sample as usize] + HEADER_BYTES + stored_size(sample));
+    let edges = lanes.lanes.iter().flat_map(|lane| [lane.like.start, lane.like.end]).chain([0, samples]);
+    let mut stored_before = BTreeMap::from_iter(edges.map(|edge| (edge, 0)));
+    let (mut sizes, mut counted, mut sum) = (stored_sizes.map(|size| HEADER_BYTES + size), 0, 0);
+    for (&edge, bytes) in &mut stored_before {
+        sum += sizes.by_ref().take((edge - counted) as usize).sum::<u64>();
+        (*bytes, counted) = (sum, edge);
     }
     let excess = |bytes: &dyn Fn(Range<NarrowId>) -> f64| {
         let mut phases =
@@ -211,7 +215,7 @@ pub fn is_unbalanced_by_compression(
             |part: &Vec<f64>| part.iter().copied().fold(0.0, f64::max) * part.len() as f64;
         phases.iter().map(if_all_were_heaviest).sum::<f64>() / bytes(0..uncompressed.narrow_samples())
     };
-    excess(&|ids| (stored_before[ids.end as usize] - stored_before[ids.start as usize]) as f64)
+    excess(&|ids| (stored_before[&ids.end] - stored_before[&ids.start]) as f64)
         > 2.0 * excess(&|ids| link_bytes(uncompressed, ids))
 }
 

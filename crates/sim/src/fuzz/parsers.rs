@@ -115,8 +115,7 @@ enum ManifestSlot {
 /// The magic line, each slot and the summary, without checksums.
 pub fn manifest_examples() -> Vec<Pieces> {
     let dir = tempfile::tempdir().expect("there is room for scratch files");
-    let (synthetic, folder) =
-        (Synthetic { samples: 5, mean_bytes: 20, sigma: 1.0, seed: 0 }, dir.path().join("c"));
+    let (synthetic, folder) = (Synthetic::new(5, 20, 1.0, 0), dir.path().join("c"));
     synthetic.write_folder(&folder).expect("the corpus can be written");
     let cut_up = |(name, location): (&str, Location)| {
         let path = dir.path().join(name);

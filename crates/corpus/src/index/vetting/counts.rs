@@ -15,7 +15,7 @@ impl Counts {
     /// A shard with more samples than its list counts has lost none. Other readers may count the entries that are no data.
     pub fn find_short(&self, source: &dyn Source, files: &[IndexedFile]) -> Option<Doubt> {
         files.iter().find_map(|shard| {
-            let ((count, list), found) = (self.0.get(&shard.file.path)?, shard.samples.len() as u64);
+            let ((count, list), found) = (self.0.get(&shard.file.path)?, shard.samples.count);
             (found + shard.note.left_out < *count).then(|| {
                 let problem = format!("has only {found} of the {count} samples that {list} counts");
                 Doubt::new(DoubtKind::ShortShard, source.name(&shard.file.path), problem)

@@ -80,7 +80,12 @@ fn hashes(corpus: &Vetting, file: &File) -> Result<Vec<[u8; 32]>, CorpusError> {
         encoding,
         is_indexed: false,
     };
-    let mut sink = InPlace::new(&file.path);
+    let mut hashes = Vec::new();
+    let mut note = |sample: formats::Extent| {
+        hashes.push(sample.hash);
+        Ok(())
+    };
+    let mut sink = InPlace::new(&file.path, &mut note);
     if_readable(formats::divide(corpus.input(file), context, &mut sink).map_err(Into::into))?;
-    Ok(sink.samples.iter().map(|sample| sample.hash).collect())
+    Ok(hashes.into_iter().collect())
 }

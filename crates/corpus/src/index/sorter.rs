@@ -1,0 +1,152 @@
+//! An external merge sort, which puts samples in the order of their ids in bounded memory.
+//!
+//! Sorted *runs* go to a file in *pages*. The merge reads all pages in the order of their first ranks. Whatever ranks
+//! below the next page is then final, and what is left over is at most a page of each run.
+
+use std::{
+    cmp::Ordering,
+    fs, io, iter, mem,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use rayon::prelude::*;
+use reshuffle_folder::no_follow;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    manifest::beside,
+    seal::{seal, unseal},
+};
+
+/// A run takes about 450 MB. So do the pages left over, of 16 billion samples.
+const SHAPE: Shape = Shape { run_items: 4 << 20, page_items: 2048, pages_at_once: 512 };
+
+struct Shape {
+    run_items: usize,
+    page_items: usize,
+    pages_at_once: usize,
+}
+
+/// What samples are sorted by. Fields are compared in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    pub is_validation: bool,
+    pub size: u64,
+    pub tie_break: u64,
+}
+
+struct Page {
+    first: Rank,
+    offset: u64,
+    bytes: usize,
+}
+
+pub struct Sorter<T> {
+    shape: Shape,
+    run: Vec<(Rank, T)>,
+    file: fs::File,
+    end: AtomicU64,
+    pages: Vec<Page>,
+}
+
+/// Can be read any number of times.
+pub struct Sorted<T>(Sorter<T>);
+
+impl<T: Serialize + Send + Sync> Sorter<T> {
+    /// Its file lies beside the manifest, whose lock the caller holds. It has no name, so no crash leaves it behind.
+    pub fn beside(manifest: &Path) -> io::Result<Self> {
+        let path = beside(manifest, ".sorting");
+        _ = fs::remove_file(&path);
+        let file = no_follow().read(true).write(true).create_new(true).open(&path)?;
+        fs::remove_file(&path)?;
+        Ok(Self { shape: SHAPE, run: Vec::new(), file, end: 0.into(), pages: Vec::new() })
+    }
+
+    /// All of `items` are in memory at once, so give at most a million or so.
+    pub fn extend(&mut self, items: impl IntoParallelIterator<Item = (Rank, T)>) -> io::Result<()> {
+        self.run.par_extend(items);
+        if self.run.len() >= self.shape.run_items { self.write_run() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> io::Result<Sorted<T>> {
+        self.write_run()?;
+        self.run = Vec::new();
+        self.pages.par_sort_unstable_by_key(|page| page.first);
+        Ok(Sorted(self))
+    }
+
+    fn write_run(&mut self) -> io::Result<()> {
+        self.run.par_sort_unstable_by_key(|(rank, _)| *rank);
+        let write = |items: &[(Rank, T)]| {
+            let sealed = seal(&items, 0);
+            let offset = self.end.fetch_add(sealed.len() as u64, Relaxed);
+            self.file.write_all_at(&sealed, offset)?;
+            Ok(Page { first: items[0].0, offset, bytes: sealed.len() })
+        };
+        self.pages
+            .extend(self.run.par_chunks(self.shape.page_items).map(write).collect::<io::Result<Vec<_>>>()?);
+        self.run.clear();
+        Ok(())
+    }
+}
+
+impl<T: DeserializeOwned + Send + Sync> Sorted<T> {
+    /// All items in order, about a million at a time. `break_tie` orders those of one rank.
+    pub fn batches(
+        &self,
+        break_tie: impl Fn(&T, &T) -> Ordering + Sync,
+    ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
+        let (mut groups, mut left_over) =
+            (self.0.pages.chunks(self.0.shape.pages_at_once).peekable(), Vec::new());
+        iter::from_fn(move || {
+            let pages: io::Result<Vec<_>> = groups.next()?.par_iter().map(|page| self.read(page)).collect();
+            Some(pages.map(|pages| {
+                let mut items = mem::take(&mut left_over);
+                items.reserve_exact(pages.iter().map(Vec::len).sum());
+                pages.into_iter().for_each(|page| items.extend(page));
+                items.par_sort_unstable_by(|a: &(Rank, T), b| {
+                    a.0.cmp(&b.0).then_with(|| break_tie(&a.1, &b.1))
+                });
+                if let Some([next, ..]) = groups.peek() {
+                    left_over = items.split_off(items.partition_point(|(rank, _)| *rank < next.first));
+                }
+                items
+            }))
+        })
+    }
+
+    fn read(&self, page: &Page) -> io::Result<Vec<(Rank, T)>> {
+        let mut sealed = vec![0; page.bytes];
+        self.0.file.read_exact_at(&mut sealed, page.offset)?;
+        unseal(&sealed, 0).ok_or_else(|| io::Error::other("the disk has changed what was written to it"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key::tie_break;
+
+    #[test]
+    fn any_runs_and_pages_give_the_order_of_a_sort_in_memory() {
+        let dir = tempfile::tempdir().unwrap();
+        for (run_items, page_items, pages_at_once, ranks) in
+            [(1, 1, 1, 9), (50, 7, 3, 1), (50, 7, 3, 20), (64, 8, 1, 1 << 40), (999, 10, 99, 500)]
+        {
+            let item = |number: u64| {
+                let drawn = tie_break(&number.to_le_bytes()) % ranks;
+                (Rank { is_validation: drawn % 5 == 4, size: drawn % 3, tie_break: drawn }, number)
+            };
+            let mut sorter = Sorter::beside(&dir.path().join("manifest")).unwrap();
+            sorter.shape = Shape { run_items, page_items, pages_at_once };
+            let mut items = Vec::from_iter((0..400).map(item));
+            items.chunks(9).for_each(|some| sorter.extend(some.to_vec()).unwrap());
+            let sorted = sorter.finish().unwrap();
+            items.sort_unstable();
+            assert_eq!(Vec::from_iter(sorted.batches(u64::cmp).flat_map(Result::unwrap)), items);
+            assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+        }
+    }
+}
