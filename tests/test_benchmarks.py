@@ -128,3 +128,13 @@ def test_the_times_of_a_master_are_moved_only_as_far_as_its_clock_is_seen_to_be_
     status = {"epochs": [{"released_unix_s": 100.0}], "next": {"elapsed_s": 5.0}}
     lags = [master_lag_s(status, asked_at, asked_at + 2) for asked_at in (104, 116, 90)]
     assert lags == [0, 11, -13]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("script", "flags", "rows"),
+    [("index", "--samples 9000 --shards 9", 3), ("many_workers", "--workers 4", 8)],
+)
+def test_the_scripts_for_large_jobs_go_through_all_their_cases(script, flags, rows):
+    command = [sys.executable, ROOT / f"benchmarks/{script}.py", shutil.which("reshuffle"), *flags.split()]
+    assert subprocess.check_output(command, text=True).count("CPU s") == rows

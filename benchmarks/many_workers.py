@@ -1,0 +1,147 @@
+"""What thousands of real workers cost their master, and whether epochs go on while it is short of CPU.
+
+make develop && cargo build --release
+target/venv/bin/python benchmarks/many_workers.py target/release/reshuffle --workers 4000
+
+Every slice is checked. The nodes run on this machine, with their folders in $TMPDIR.
+"""
+
+import argparse
+import contextlib
+import itertools
+import random
+import resource
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from cluster import Cluster, assert_whole, peak_memory_bytes, wait_until, write_corpus
+
+# Longer than a worker waits for a silent master, so that all dial again.
+PAUSE_S = 6
+STALL_S = 3
+
+
+class Job:
+    def __init__(self, cluster: Cluster, corpus: dict[str, bytes]) -> None:
+        self._cluster, self._corpus = cluster, corpus
+        (self._master,) = cluster.named("master")
+        self._epochs = itertools.count()
+        self._rng = random.Random(0)
+
+    def _usage(self) -> tuple[int, float, int]:
+        """The master's process id, its CPU seconds and its peak memory."""
+        pid = self._cluster.nodes[self._master]["pid"]
+        # Linux's id of the clock that counts a process's CPU time.
+        return pid, time.clock_gettime(~pid << 3 | 2), peak_memory_bytes(pid)
+
+    def measure(self, name: str, action: Callable[[], None]) -> None:
+        began, (pid, cpu_s, peak) = time.monotonic(), self._usage()
+        action()
+        wall_s, (new_pid, new_cpu_s, new_peak) = time.monotonic() - began, self._usage()
+        if new_pid != pid:
+            cpu_s, peak = 0, 0
+        cpu_s = new_cpu_s - cpu_s
+        print(
+            f"{name:26} {wall_s:6.1f} s {cpu_s:6.2f} CPU s {cpu_s / wall_s:4.0%}"
+            f" {new_peak / 1e6:4.0f} MB ({(new_peak - peak) / 1e6:+.0f})",
+            flush=True,
+        )
+
+    def epoch(self) -> None:
+        assert_whole(self._cluster.epoch(next(self._epochs)), self._corpus)
+
+    def wait_for_workers(self) -> None:
+        def are_live() -> bool:
+            time.sleep(2)  # each answer costs the master as much as a report of every worker
+            status = self._cluster.status()
+            return status["leads"] and all(worker["presence"] == "live" for worker in status["workers"])
+
+        wait_until(are_live, "the master hears all workers")
+
+    def pause_master(self) -> None:
+        self._stop([self._master], PAUSE_S)
+        self.wait_for_workers()
+
+    def replace_master(self) -> None:
+        self._cluster.kill(self._master)
+        self._cluster.restart(self._master)
+
+    def stall_some_workers(self) -> None:
+        workers = self._cluster.workers
+        self._stop(self._rng.sample(workers, max(1, len(workers) // 20)), STALL_S)
+
+    def starve_master(self) -> None:
+        """Lets it run for a fifth of 100 ms, as a container's limit on CPU would."""
+        with contextlib.suppress(ProcessLookupError):
+            self._stop([self._master], 0.08)
+        time.sleep(0.02)
+
+    def _stop(self, names: list[str], seconds: float) -> None:
+        for name in names:
+            self._cluster.signal(name, signal.SIGSTOP)
+        time.sleep(seconds)
+        for name in names:
+            self._cluster.signal(name, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def repeating(fault: Callable[[], None]) -> Iterator[None]:
+    is_over = threading.Event()
+
+    def repeat() -> None:
+        while not is_over.is_set():
+            fault()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+
+
+def run(job: Job) -> None:
+    def epoch_with_a_new_master() -> None:
+        job.replace_master()
+        job.epoch()
+
+    job.wait_for_workers()
+    job.measure("first epoch", job.epoch)
+    job.measure("epoch", job.epoch)
+    time.sleep(5)  # the next epoch arrives
+    job.measure("idle", lambda: time.sleep(5))
+    job.measure("all reconnect", job.pause_master)
+    with repeating(job.stall_some_workers):
+        job.measure("epoch, 5% stalled", job.epoch)
+        job.measure("  and a new master", epoch_with_a_new_master)
+    with repeating(job.starve_master):
+        job.measure("epoch, a fifth of a core", job.epoch)
+        job.measure("  and a new master", epoch_with_a_new_master)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("--workers", type=int, default=4000)
+    arguments, flags = parser.parse_known_args()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with tempfile.TemporaryDirectory() as name:
+        folder, workers = Path(name), arguments.workers
+        corpus = write_corpus(folder / "corpus", samples=4 * workers, sample_bytes=500)
+        with Cluster(
+            folder / "corpus", folder / "run", workers, *flags, program=arguments.program
+        ) as cluster:
+            run(Job(cluster, corpus))
+
+
+if __name__ == "__main__":
+    main()
