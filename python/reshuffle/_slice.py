@@ -14,6 +14,8 @@ from reshuffle.errors import Error
 
 T = TypeVar("T")
 
+MOST_IN_A_RUN = 256
+
 _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
 
@@ -80,7 +82,7 @@ class _LazyList(_LazySequence[T]):
 
 class Keys(_LazyList[str]):
     def _fetch(self, position: int) -> str:
-        return self._native.key(position).decode("utf-8", "surrogateescape")
+        return self._native.key(position)
 
 
 class Sizes(_LazyList[int]):
@@ -112,10 +114,7 @@ class Samples(_LazySequence[bytes]):
 
     @property
     def sizes(self) -> Sequence[int]:
-        """`sizes[i]` is `len(part[i])`, without reading the sample.
-
-        Rows and entries of compressed shards carry their own size, so those are verified, but not unpacked.
-        """
+        """`sizes[i]` is `len(part[i])`, without reading the sample."""
         return Sizes(self._native)
 
     @cached_property
@@ -129,6 +128,15 @@ class Samples(_LazySequence[bytes]):
 
     def _fetch(self, position: int) -> bytes:
         return self._native.read(position)
+
+    def _read_in_runs(self, positions: Sequence[int]) -> Iterator[list[tuple[str, bytes]]]:
+        """Yields `(key, sample)` for the positions, in runs. Small samples share one native call."""
+        done, ahead = 0, MOST_IN_A_RUN
+        while done < len(positions):
+            run = self._native.read_some(positions[done : done + ahead])
+            done, ahead = done + len(run), min(2 * len(run), MOST_IN_A_RUN)
+            yield run
+            run.clear()  # the next run reuses its memory
 
 
 class Slice(Samples):

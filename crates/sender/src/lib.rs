@@ -11,18 +11,22 @@
 //! how bursts reach the workers is behind the trait in `transport`.
 
 mod assignment;
+mod batch;
 mod encode;
 mod fair_queue;
 mod fetches;
 mod fingerprints;
+mod kept_frames;
 mod multicast;
 mod planner;
 mod pool;
 mod queue;
 mod read_errors;
+mod recent;
 mod relay_transport;
 mod repair;
 mod stream;
+mod throughput;
 mod transport;
 mod unicast;
 mod watchdog;
@@ -44,8 +48,14 @@ use reshuffle_wire::{
     status::CorpusPaths,
 };
 
+pub use self::{
+    batch::Batch,
+    encode::Encoder,
+    planner::PlanTask,
+    pool::{Task, TaskPool},
+};
 use self::{
-    encode::BatchKind,
+    batch::BatchKind,
     fetches::{Fetch, FetchServer},
     fingerprints::FingerprintServer,
     multicast::MulticastTransport,
@@ -56,11 +66,6 @@ use self::{
     transport::{Event, Transport},
     unicast::UnicastTransport,
     watchdog::ReadWatchdog,
-};
-pub use self::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    pool::{Task, TaskPool},
 };
 
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
@@ -79,6 +84,9 @@ pub struct SenderConfig {
     pub memory: Memory,
 }
 
+/// Is told the settings with each new goal, and the serial of the release that the goal is for.
+pub type OnGoal = Box<dyn Fn(&JobSpec, u64)>;
+
 pub struct Sender {
     incarnation: Incarnation,
     corpus: [u8; 32],
@@ -89,6 +97,7 @@ pub struct Sender {
     master: MasterLink,
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
+    on_goal: OnGoal,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
     pool: Box<dyn TaskPool>,
@@ -120,12 +129,13 @@ impl Sender {
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             spec: None,
+            on_goal: Box::new(|_, _| ()),
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             fingerprints: FingerprintServer::new(),
-            repairs: RepairCache::default(),
+            repairs: RepairCache::new(config.memory),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
             fetched_bytes: 0,
@@ -134,6 +144,11 @@ impl Sender {
             stream_bytes: 0,
             last_report: SenderReport::default(),
         }
+    }
+
+    /// For a corpus that must follow the job's changes.
+    pub fn call_on_goal(&mut self, on_goal: OnGoal) {
+        self.on_goal = on_goal;
     }
 
     /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
@@ -173,8 +188,9 @@ impl Sender {
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
             Order::Welcome { spec, link, .. } => {
-                let is_our_corpus = spec.corpus == self.corpus && spec.sizes == self.sizes;
-                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| *known != *spec) {
+                let is_our_corpus =
+                    spec.corpus == self.corpus && (spec.sizes == self.sizes || spec.grid.is_some());
+                if !is_our_corpus || self.spec.as_ref().is_some_and(|known| !known.is_same_job(&spec)) {
                     return out
                         .fail("the master describes another job than this sender's manifest; restart both");
                 }
@@ -183,6 +199,7 @@ impl Sender {
                 }
                 self.transport.welcomed(now, &link);
                 self.last_report.address = None;
+                self.sizes.clone_from(&spec.sizes);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.stream.abandon();
@@ -193,6 +210,8 @@ impl Sender {
             }
             Order::StartGoal { goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
+                (self.on_goal)(spec, serial);
+                let spec = &*spec.as_of(serial);
                 let order_bytes = goal.early_start.map_or(0, |_| spec.reading_order_bytes(members.count()));
                 let needed_bytes =
                     spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);
@@ -247,6 +266,7 @@ impl Sender {
             match task {
                 Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
+                Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
             }
         }
@@ -378,6 +398,7 @@ impl Machine for Sender {
         if let Some(spec) = &self.spec {
             self.transport.poll(now, spec, out);
         }
+        self.repairs.age(now);
         self.handle_transport_events(out);
         self.collect_tasks(now, out);
         self.send(now, out);

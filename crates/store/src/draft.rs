@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use reshuffle_plan::RecordLabel;
 
-use crate::{holdings::Round, part_hash::PartHash, space::Extents};
+use crate::{holdings::Round, original_size::OriginalSize, part_hash::PartHash, space::Extents};
 
 #[derive(Debug)]
 pub(crate) struct Draft {
     pub label: RecordLabel,
     pub extents: Extents,
+    pub original_size: OriginalSize,
     /// The bytes that are still to come, in order.
     pub gaps: Vec<Range<u64>>,
     hash: PartHash,
@@ -26,6 +27,7 @@ impl Draft {
             gaps: std::iter::once(0..label.size).collect(),
             label,
             extents,
+            original_size: OriginalSize::UNKNOWN,
             hash: PartHash::default(),
             hashed_in: None,
             has_repeats: false,

@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 use crate::{
     key,
     message::{Malformed, put_varint, take_varint},
+    xor::xor,
 };
 
 /// Room for the payload and for the longest keys.
@@ -256,6 +257,7 @@ fn joint_hash(hashes: impl Iterator<Item = [u8; 32]>) -> [u8; 32] {
 }
 
 /// Builds a block at the start of `buffer`. `read(sample, offset, into)` is called once for each sample.
+/// Senders make the same bytes faster, as a [`FramedBlock`](crate::framed_block::FramedBlock).
 pub fn encode<'a, E>(
     header: &Header,
     buffer: &'a mut Vec<u8>,
@@ -406,11 +408,6 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
         scratch.resize(length, 0);
     }
     &mut scratch[..length]
-}
-
-/// XORs `source` into `target`. It stops at the end of the shorter, which is the same as padding with zeros.
-pub fn xor(target: &mut [u8], source: &[u8]) {
-    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }
 
 #[cfg(test)]

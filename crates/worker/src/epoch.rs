@@ -20,6 +20,7 @@ use twox_hash::XxHash3_64;
 
 use super::{
     cache::{DiskPlanInput, Mode, Readable, SampleCache},
+    heritage::Heritage,
     tasks::{
         DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
         ValidationPart,
@@ -61,6 +62,8 @@ pub struct EpochState {
     exchange: Option<Arc<ExchangePlan>>,
     first_later_position: Option<usize>,
     validation: Vec<ValidationPart>,
+    /// The slice that the cache was last turned towards, in training order.
+    pub coming_samples: Option<Arc<[SampleId]>>,
 }
 
 enum Phase {
@@ -124,6 +127,7 @@ impl EpochState {
             exchange: None,
             first_later_position: None,
             validation: Vec::new(),
+            coming_samples: None,
         }
     }
 
@@ -331,11 +335,16 @@ impl EpochState {
 
     /// What uncoded delivery would have sent us.
     pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
-        self.newcomers.iter().filter_map(|&sample| cache.store().size_of(sample)).sum()
+        self.newcomers.iter().filter_map(|&sample| cache.plan().size_of(sample)).sum()
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
+    pub fn take_directive(
+        &mut self,
+        record: Option<JobRecord>,
+        directive: &Directive,
+        mut must_plan_anew: bool,
+    ) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
         if let Some(JobRecord { number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
@@ -345,6 +354,10 @@ impl EpochState {
                     self.in_hand = InHand::Nothing;
                 }
             }
+            if payload.spec.order_id() != self.spec.order_id() {
+                self.target = None;
+            }
+            must_plan_anew |= mem::replace(&mut self.spec, payload.spec) != self.spec;
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -405,10 +418,11 @@ impl EpochState {
         self.target = Some(target);
     }
 
-    pub fn plan_if_due(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
+    pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: self.spec.clone(),
+            heritage: heritage.cloned(),
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
@@ -435,6 +449,7 @@ impl EpochState {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
                 released,
+                coming: None,
                 share: Err(line),
                 budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
@@ -450,6 +465,7 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.first_later_position = plan.first_later_position;
@@ -462,6 +478,7 @@ impl EpochState {
         let least_size =
             |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
+        self.coming_samples = plan.coming;
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);
@@ -534,13 +551,14 @@ impl EpochState {
         let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
-             restart it with more, or add workers"
+             restart it with more, or add workers{}",
+            self.spec.flags_that_fit(disk, self.job.roster.members.count())
         ))
     }
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
-        let named = (self.spec.id(), release, &self.name);
+        let named = (self.spec.order_id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
         release.members.contains(&self.name).then(|| Lease(XxHash3_64::oneshot(&named).max(NO_LEASE.0 + 1)))
     }
