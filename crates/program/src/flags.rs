@@ -289,13 +289,22 @@ pub struct CorpusFlags {
 }
 
 impl CorpusFlags {
-    pub fn spec(&self, job: &JobFlags) -> Result<CorpusSpec> {
+    pub fn spec_for(&self, job: &JobFlags) -> Result<CorpusSpec> {
+        let mut spec = self.spec(job.seed)?;
+        if let (Location::Synthetic(synthetic), Some(_), Some(_)) =
+            (&mut spec.location, self.samples, job.grid.readers)
+        {
+            *synthetic = synthetic.for_readers();
+        }
+        Ok(spec)
+    }
+
+    pub(crate) fn spec(&self, seed: u64) -> Result<CorpusSpec> {
         if self.samples.is_none() {
             return Ok(self.selection.of(&self.selection.location(self.corpus.as_ref())?));
         }
         let (samples, mean_bytes) = (self.samples.unwrap_or(0), self.sample_size.unwrap_or(0));
-        let synthetic = Synthetic::new(samples, mean_bytes, self.sigma.unwrap_or(0.0), job.seed);
-        let synthetic = if job.grid.readers.is_some() { synthetic.for_readers() } else { synthetic };
+        let synthetic = Synthetic::new(samples, mean_bytes, self.sigma.unwrap_or(0.0), seed);
         synthetic.check().map_err(|line| anyhow!(line))?;
         Ok(self.selection.of(&Location::Synthetic(synthetic)))
     }

@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         discard: args.discard,
         rounds: args.job.grid.rounds(),
     };
-    let corpus = args.corpus.spec(&args.job)?;
+    let corpus = args.corpus.spec_for(&args.job)?;
     let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;
 
     let out = &mut stdout().lock();

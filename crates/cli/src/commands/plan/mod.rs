@@ -127,7 +127,7 @@ struct Row {
 pub fn run(args: Args) -> Result<()> {
     let flags = &args.job;
     args.check()?;
-    let corpus = args.corpus.spec(flags)?;
+    let corpus = args.corpus.spec_for(flags)?;
     flags.check(Some(&corpus.location))?;
     let corpus = Samples::open(&corpus)?;
     let rates = args.network.rates(flags);
