@@ -1,8 +1,8 @@
 use reshuffle_sim::{
     FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
-    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED,
-    FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
-    FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED,
+    FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
+    FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -99,6 +99,11 @@ fn the_promises_hold_with_a_validation_split() {
 fn the_promises_hold_with_readers_whatever_becomes_of_stored_xors() {
     let faults = faults_on_each_transport(FIRST_READERS_SEED, 40);
     assert!([Fault::WrongXors, Fault::FlipBytes, Fault::OlderDisk].iter().all(|it| faults.contains(it)));
+}
+
+#[test]
+fn the_promises_hold_for_mixtures() {
+    faults_on_each_transport(FIRST_MIXTURE_SEED, 40);
 }
 
 #[test]

@@ -74,6 +74,9 @@ impl Claims {
     /// Finds the rest of the disputed ones. `sequences` are those of the others, in the order of their insertion.
     fn settle(&mut self, sequences: Vec<u64>) {
         let mut extents = self.undisputed_extents();
+        // A sample's second record may be its latest, and have taken the bytes of one whose erasure was lost.
+        extents.extend(self.disputed.iter().flat_map(|(_, held)| held.extents.iter().copied()));
+        extents.sort_unstable_by_key(|&(offset, _)| offset);
         let shared = shared_bytes(&extents);
         let mut samples: Vec<RecordId> = self.disputed.iter().map(|(_, held)| held.sample).collect();
         samples.sort_unstable();
@@ -108,7 +111,7 @@ fn shared_bytes(extents: &[(u64, u64)]) -> Vec<u64> {
     let (mut shared, mut end) = (Vec::new(), 0);
     for &(offset, len) in extents {
         shared.extend((offset < end).then_some(offset));
-        end = end.max(offset + len);
+        end = end.max(offset.saturating_add(len));
     }
     shared
 }

@@ -196,6 +196,28 @@ mod tests {
         assert_eq!(disk.snapshot(), files);
     }
 
+    #[test]
+    fn a_record_whose_erasure_was_lost_does_not_keep_the_bytes_of_a_later_copy() {
+        let (mut files, disk) = (Snapshot { data: vec![0; 8], ..Snapshot::default() }, MemoryDisk::new());
+        for (sequence, sample, offset) in [(1, 0, 0), (2, 1, 4), (3, 1u64, 0)] {
+            let (hash, extents) = (blake3::hash(&[0; 4]).into(), vec![(offset, 4)].into());
+            let record = IndexRecord {
+                job: job_tag(JOB),
+                sequence,
+                sample: sample.into(),
+                hash,
+                key: vec![],
+                extents,
+            };
+            files
+                .index
+                .extend(record.encode(Slot::at(files.index.len() as u64, record.slot_bytes().unwrap())));
+        }
+        disk.restore(&files);
+        let store = Store::open(&disk, JOB, "w0", 1).unwrap();
+        assert_eq!((store.extents_of(0), store.extents_of(1).unwrap().to_vec()), (None, vec![(0, 4)]));
+    }
+
     proptest! {
         #[test]
         fn forged_records_never_claim_bytes_twice_or_beyond_the_file(
