@@ -2,25 +2,55 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{IoSlice, Read},
+    mem::MaybeUninit,
     ops::ControlFlow,
-    os::unix::net::UnixListener,
+    os::unix::net::{UnixListener, UnixStream},
     path::PathBuf,
+    sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use reshuffle_client::{ClientError, Progress, Refusal, Slice, Worker, keep_waiting};
+use reshuffle_list::{List, ListEntry};
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{
     local::{Entry, Lease, NO_LEASE, Request, Response, SliceHeader},
     message,
 };
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tempfile::TempDir;
 
 const LEASE: Lease = Lease(7);
 const DATA: &[u8] = b"world..hello hello world";
 const SAMPLE: &[u8] = b"hello world";
+
+/// A response, and the list that goes with it.
+#[derive(Clone)]
+struct Answer(Response, Option<Arc<List>>);
+
+impl Answer {
+    fn with_list_of(response: Response, entry: Option<Entry>) -> Vec<Self> {
+        let list = List::shared(1).unwrap();
+        if let Some(Entry { key, hash, extents, .. }) = entry {
+            let (is_readable, extents) = (extents.is_some(), extents.or(good().extents).unwrap());
+            let entry = ListEntry { key: &key, hash: &hash, original_size: None, extents, is_readable };
+            list.publish(0, list.append([entry]).unwrap()[0]);
+            list.set_readable(0, is_readable);
+        }
+        vec![Self(response, Some(list.into()))]
+    }
+
+    fn send(&self, stream: &UnixStream) {
+        let descriptors = Vec::from_iter(self.1.as_ref().and_then(|list| list.descriptor()));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        sendmsg(stream, &[IoSlice::new(&message::encode(&self.0))], &mut control, SendFlags::empty())
+            .unwrap();
+    }
+}
 
 struct Machine(TempDir);
 
@@ -40,7 +70,7 @@ impl Machine {
         fs::write(self.path("lease"), lease.0.to_le_bytes()).unwrap();
     }
 
-    fn listing(&self, entry: Entry) -> Vec<Response> {
+    fn listing(&self, entry: impl Into<Option<Entry>>) -> Vec<Answer> {
         let header = SliceHeader {
             lease: LEASE,
             job: JobId([1; 16]),
@@ -55,11 +85,11 @@ impl Machine {
             data_file: self.path("data"),
             lease_file: self.path("lease"),
         };
-        vec![Response::Slice(header), Response::Entries(vec![Some(entry)])]
+        Answer::with_list_of(Response::Slice(header), entry.into())
     }
 
     /// Gives each request the next list of responses and hangs up, unless the last is `Waiting`.
-    fn serve(&self, script: Vec<Vec<Response>>) -> JoinHandle<Vec<Request>> {
+    fn serve(&self, script: Vec<Vec<Answer>>) -> JoinHandle<Vec<Request>> {
         let listener = UnixListener::bind(self.path("socket")).unwrap();
         thread::spawn(move || {
             let mut requests = Vec::new();
@@ -74,9 +104,9 @@ impl Machine {
                 let responses = &script[requests.len()];
                 requests.push(message::decode(&body).unwrap());
                 for response in responses {
-                    stream.write_all(&message::encode(response)).unwrap();
+                    response.send(&stream);
                 }
-                if let Some(Response::Waiting(_)) = responses.last() {
+                if let Some(Answer(Response::Waiting(_), _)) = responses.last() {
                     assert_eq!(stream.read(&mut prefix).unwrap(), 0);
                 }
             }
@@ -94,15 +124,25 @@ impl Machine {
 }
 
 fn at(extents: &[(u64, u64)]) -> Entry {
-    Entry { key: b"a".into(), hash: blake3::hash(SAMPLE).into(), extents: Some(extents.into()) }
+    Entry {
+        key: b"a".into(),
+        hash: blake3::hash(SAMPLE).into(),
+        size: SAMPLE.len() as u64,
+        original_size: None,
+        extents: Some(extents.into()),
+    }
 }
 
 fn good() -> Entry {
     at(&[(7, 6), (0, 5)])
 }
 
-fn waiting() -> Vec<Response> {
-    vec![Response::Waiting(Progress { waiting_for: "w1 to ask".into(), ..Progress::default() })]
+fn waiting() -> Vec<Answer> {
+    vec![Answer(Response::Waiting(Progress { waiting_for: "w1 to ask".into(), ..Progress::default() }), None)]
+}
+
+fn located(entry: Entry) -> Vec<Answer> {
+    Answer::with_list_of(Response::Located(entry.clone()), Some(entry))
 }
 
 #[test]
@@ -120,8 +160,7 @@ fn a_sample_is_its_extents_joined_and_needs_no_worker() {
 fn a_wrong_unreadable_or_absent_copy_is_located() {
     for bad in [at(&[(0, 11)]), at(&[(1000, 11)]), Entry { extents: None, ..good() }] {
         let machine = Machine::new();
-        let located = vec![Response::Located(at(&[(13, 11)]))];
-        machine.serve(vec![machine.listing(bad), located.clone(), located]);
+        machine.serve(vec![machine.listing(bad), located(at(&[(13, 11)]))]);
         assert_eq!(machine.slice().read(0).unwrap(), SAMPLE);
     }
 }
@@ -130,8 +169,7 @@ fn a_wrong_unreadable_or_absent_copy_is_located() {
 fn a_worker_that_vouches_for_wrong_bytes_is_not_believed() {
     let machine = Machine::new();
     let wrong = at(&[(0, 11)]);
-    let mut script =
-        vec![vec![Response::Located(Entry { hash: blake3::hash(&DATA[..11]).into(), ..wrong.clone() })]; 99];
+    let mut script = vec![located(Entry { hash: blake3::hash(&DATA[..11]).into(), ..wrong.clone() }); 99];
     script[0] = machine.listing(wrong);
     machine.serve(script);
     assert!(matches!(machine.slice().read(0), Err(ClientError::Unreadable { .. })));
@@ -140,8 +178,8 @@ fn a_worker_that_vouches_for_wrong_bytes_is_not_believed() {
 #[test]
 fn the_worker_decides_when_the_lease_file_disagrees() {
     let machine = Machine::new();
-    let expired = vec![Response::Refused(Refusal::Expired)];
-    machine.serve(vec![machine.listing(good()), vec![Response::Located(good())], expired]);
+    let expired = vec![Answer(Response::Refused(Refusal::Expired), None)];
+    machine.serve(vec![machine.listing(good()), located(good()), expired]);
     let slice = machine.slice();
     fs::remove_file(machine.path("lease")).unwrap();
     machine.write_lease(NO_LEASE);
@@ -150,10 +188,9 @@ fn the_worker_decides_when_the_lease_file_disagrees() {
 }
 
 #[test]
-fn a_request_is_repeated_when_the_worker_dies_before_or_during_its_answer() {
+fn a_request_is_repeated_when_the_worker_dies_before_its_answer() {
     let machine = Machine::new();
-    let listing = machine.listing(good());
-    let worker = machine.serve(vec![vec![], listing[..1].to_vec(), listing]);
+    let worker = machine.serve(vec![vec![], vec![], machine.listing(good())]);
     assert_eq!(machine.slice().len(), 1);
     assert!(worker.join().unwrap().iter().all(|request| matches!(request, Request::Epoch { epoch: 3, .. })));
 }
@@ -205,18 +242,28 @@ fn a_socket_may_be_late_and_lie_deeper_than_an_address_can_say() {
 }
 
 #[test]
-fn a_listing_that_gets_on_outlasts_the_timeout() {
+fn the_list_of_a_restarted_worker_serves_later_reads() {
+    let listed = Answer::with_list_of(Response::Listed(good()), Some(good()));
+    for (first, answer) in [(Some(at(&[(0, 11)])), located(good())), (None, listed)] {
+        let machine = Machine::new();
+        let worker = machine.serve(vec![machine.listing(first), answer]);
+        let slice = machine.slice();
+        assert!(slice.read_ready(&[0], &mut Vec::new(), 100).is_empty());
+        assert_eq!(slice.read(0).unwrap(), SAMPLE);
+        worker.join().unwrap();
+        let mut batch = Vec::new();
+        assert_eq!(slice.read_ready(&[0, 0, 0], &mut batch, 30), [11, 22]);
+        assert_eq!(batch, SAMPLE.repeat(2));
+        machine.write_lease(NO_LEASE);
+        assert!(slice.read_ready(&[0], &mut Vec::new(), 100).is_empty());
+    }
+}
+
+#[test]
+fn with_no_list_each_entry_is_asked_for_once() {
     let machine = Machine::new();
-    let [Response::Slice(header), page] = &machine.listing(good())[..] else { unreachable!() };
-    let (header, page) = (Response::Slice(SliceHeader { count: 20, ..header.clone() }), page.clone());
-    let listener = UnixListener::bind(machine.path("socket")).unwrap();
-    thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        stream.write_all(&message::encode(&header)).unwrap();
-        while stream.read(&mut [0; 100]).is_ok_and(|bytes| bytes > 0) {
-            thread::sleep(Duration::from_millis(100));
-            stream.write_all(&message::encode(&page)).unwrap();
-        }
-    });
-    assert_eq!(machine.worker().epoch(3, None, Some(Duration::ZERO), &mut keep_waiting).unwrap().len(), 20);
+    let responses = [machine.listing(good()).remove(0).0, Response::Listed(good())];
+    machine.serve(responses.map(|response| vec![Answer(response, None)]).into());
+    let slice = machine.slice();
+    assert_eq!([slice.read(0).unwrap(), slice.read(0).unwrap()], [SAMPLE; 2]);
 }

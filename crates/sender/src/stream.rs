@@ -9,7 +9,7 @@ use reshuffle_wire::control::{Goal, ToMaster};
 
 use super::{
     assignment::Assignment,
-    encode::Batch,
+    batch::Batch,
     planner::{PlanTask, PlannedSegment, Planner},
     pool::{Task, TaskPool},
     queue::SendQueue,
@@ -76,9 +76,9 @@ impl StreamSender {
     /// Gives the pool batches to encode, and has more planned before those run out.
     pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
         self.queue.submit(pool, sizes);
-        if self.queue.waiting_batches() < pool.width()
+        if self.queue.is_running_low(pool)
             && let Some(assignment) = &self.assignment
-            && let Some(task) = self.planner.start(assignment)
+            && let Some(task) = self.planner.start(assignment, self.queue.batches_under_way())
         {
             pool.submit(Task::Plan(Box::new(task)));
         }
@@ -132,7 +132,7 @@ impl StreamSender {
         if !transport.has_room_for_stream() {
             return None;
         }
-        let (chunk, burst) = self.queue.pop_ready()?;
+        let (chunk, burst) = self.queue.pop_ready(now)?;
         let bytes = burst.frames.len();
         transport.send_stream(now, chunk, burst, serial, out);
         Some(bytes)

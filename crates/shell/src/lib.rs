@@ -23,6 +23,7 @@ mod sender_threads;
 mod socket;
 mod socket_threads;
 mod stream;
+mod unix_stream;
 
 pub use disk_threads::DiskThreads;
 pub use network::{InterfaceOptions, Network};

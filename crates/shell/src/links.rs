@@ -6,6 +6,7 @@ use std::{collections::BTreeSet, io, net::IpAddr, sync::Arc};
 use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::{Waker, event::Event};
+use reshuffle_list::List;
 use reshuffle_node::{LinkId, Memory, Time};
 use reshuffle_wire::access::Role;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -76,6 +77,13 @@ impl Links {
     /// As [`Connection::host`].
     pub fn host(&self, link: LinkId) -> Option<IpAddr> {
         self.connections.get(&link)?.host
+    }
+
+    /// As [`Stream::attach`](crate::stream::Stream::attach).
+    pub fn attach(&mut self, link: LinkId, list: Arc<List>) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            connection.attach(list);
+        }
     }
 
     /// The role that whoever dialled this link has proved.

@@ -3,9 +3,11 @@
 use std::{
     io::{self, IoSlice, Read, Write},
     os::fd::{AsFd, AsRawFd},
+    sync::Arc,
 };
 
-use mio::net::{TcpStream, UnixStream};
+use mio::net::TcpStream;
+use reshuffle_list::List;
 use reshuffle_wire::access::Role;
 
 /// Bounds [`Stream::wake_after`], since the kernel grows a socket's buffer to hold what is awaited.
@@ -34,6 +36,9 @@ pub trait Stream: AsFd + Send + Sync {
     fn caller(&self) -> Option<Role> {
         None
     }
+
+    /// Passes the list's descriptor with the next bytes that are written. Only a Unix socket can.
+    fn attach(&self, _list: Arc<List>) {}
 
     /// Keeps the poll silent until this many bytes can be read, or the stream ends. With 0, any will do.
     fn wake_after(&self, _bytes: usize) -> io::Result<()> {
@@ -65,15 +70,5 @@ impl Stream for TcpStream {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
-    }
-}
-
-impl Stream for UnixStream {
-    fn receive(&self, into: &mut [u8]) -> io::Result<usize> {
-        Read::read(&mut &*self, into)
-    }
-
-    fn send(&self, pieces: &[IoSlice]) -> io::Result<usize> {
-        Write::write_vectored(&mut &*self, pieces)
     }
 }

@@ -85,6 +85,7 @@ impl Store {
             written_before: 1,
             durable_before: 1,
             first_sequence: claims.last_sequence,
+            has_noted_sizes: false,
             is_writing: false,
             is_syncing: false,
         };
@@ -174,6 +175,7 @@ mod tests {
                     hash,
                     key: vec![],
                     extents: extents.into(),
+                    original_size: Default::default(),
                 };
                 let mut record = record.encode(Slot::at(0, record.slot_bytes().unwrap()));
                 for (at, byte) in edits {

@@ -8,10 +8,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use reshuffle_plan::{Cast, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, solve};
 use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
-use reshuffle_wire::{
-    block::{Header, xor},
-    pool::Pool,
-};
+use reshuffle_wire::{block::Header, pool::Pool, xor::xor};
 use smallvec::SmallVec;
 
 use super::decode::{ArrivedBlock, DecodedBlock, Piece};
