@@ -1,5 +1,6 @@
 """A tiny language model under DDP, on packed documents. Kill it and run it again: it resumes exactly.
 
+The job mixes three weighted sources, which this program need not know.
 docs/packing.md has the commands. The lines that reshuffle needs are marked.
 """
 

@@ -54,7 +54,7 @@ class Machine:
         with self.log.open("w") as log:
             self.process = subprocess.Popen(
                 [*prefix, "reshuffle", "run", "--dir", self.dir, *map(str, arguments)],
-                env=os.environ | {name: str(value) for name, value in variables.items()},
+                env=os.environ | {name: str(value) for name, value in variables.items() if value is not None},
                 stdin=stdin,
                 stdout=subprocess.PIPE if str(arguments[-1]) == __file__ else log,
                 stderr=log,

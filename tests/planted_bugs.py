@@ -39,6 +39,9 @@ FIRST_SEEDS = {
     "ledgers": 10_000_000_000,
     "upgrades": 11_000_000_000,
     "stalls": 12_000_000_000,
+    "readers": 100_000_000_000,
+    "damage with readers": 104_000_000_000,
+    "mixtures between peers": 202_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -59,6 +62,33 @@ TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "if blake3::hash(buffer) == *ha
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = ("agreement/src/number.rs", "self.highest_term.max(term);", "self.highest.term;")
 BUGS = {
+    "trust a sample that is decoded with a stored XOR": [
+        (
+            "worker/src/tasks/braid.rs",
+            "return Piece::of(header, mask.trailing_zeros() as usize, bytes);",
+            """let sent = &header.labels[mask.trailing_zeros() as usize];
+            let label = reshuffle_plan::Label::of(sent.sample, sent.key.clone(), &bytes);
+            return Piece::Whole(Verified::check(label, bytes).unwrap());""",
+        ),
+    ],
+    "count on XORs that would not outlast a restart": [
+        (
+            "store/src/claims.rs",
+            "if is_within && undisputed",
+            "if sample.is_xor() {} else if is_within && undisputed",
+        ),
+    ],
+    "keep XORs on top of the budget": [
+        (
+            "worker/src/cache/reservation.rs",
+            "let most = contents.plan.budget_bytes().min(",
+            "let most = (contents.plan.budget_bytes() << u32::from(contents.plan.has_xors())).min(",
+        ),
+    ],
+    "resume a step too early": [
+        ("plan/src/grid/table.rs", "if step >= from_step", "if step + 1 >= from_step")
+    ],
+    "pace only one copy of a repeated sample": [("sender/src/unicast.rs", "burst.to.listed().max(1)", "1")],
     "take the validation part out of the spare": [
         (
             "plan/src/disk_plan/validation.rs",
@@ -88,7 +118,7 @@ BUGS = {
         TRAINERS_SKIP_THE_HASH,
     ],
     "skip the hash after a restart": [
-        ("store/src/recover.rs", "verified_in: None", "verified_in: crate::Round::new(2)"),
+        ("store/src/claims.rs", "verified_in: None", "verified_in: crate::Round::new(2)"),
         TRAINERS_SKIP_THE_HASH,
     ],
     "report side information before it is verified": [
@@ -233,7 +263,7 @@ BUGS = {
         ("plan/src/rest/mod.rs", "division = division.among(&stage_members);", "drop(stage_members);"),
     ],
     "release before all hold their slices": [
-        (BARRIER, "is_early = !self.members()", "is_early = false && !self.members()"),
+        (BARRIER, "all_are_ready = self.members()", "all_are_ready = true || self.members()"),
     ],
     "release before all local ranks have asked": [
         (
@@ -281,7 +311,7 @@ BUGS = {
     ],
     "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
     "free what a peer has yet to take": [
-        ("plan/src/disk_plan/exchange.rs", "entry.place = Place::Owed)", "entry.place = Place::HandedOver)"),
+        ("plan/src/disk_plan/exchange.rs", "(it, Place::Owed)", "(it, Place::HandedOver)"),
     ],
     "wait for a peer for ever": [
         ("worker/src/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
@@ -349,6 +379,7 @@ FOR_THE_SIMULATION_ONLY = {
     "hand a release over before it is saved",
     "found a named job with no init",
     "believe a forged record",
+    *(name for name in BUGS if re.search("XOR|a step too|repeated sample", name)),
     *(name for name in BUGS if "ballot" in name),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
@@ -357,6 +388,9 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "a stored XOR": "damage with readers",
+    "XORs|a step too": "readers",
+    "repeated sample": "mixtures between peers",
     "validation": "validation",
     "launch": "launches",
     "multicast": "multicast",

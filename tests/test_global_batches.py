@@ -134,6 +134,25 @@ def test_a_plain_loader_has_full_batches_that_are_the_same_where_the_ranks_divid
     assert trained == expected
 
 
+@pytest.mark.parametrize(("tail", "is_plain"), [("uneven", False), ("drop", True), ("pad", True)])
+def test_a_mixture_in_rounds_resumes_with_the_same_global_batches(up, corpus, tmp_path, tail, is_plain):
+    write_corpus(tmp_path / "other", 100, 200)
+    job = (*JOB, "--rounds", 6, "--spare", 0.1, "--repeat=a=0.7", "--repeat=b=2.5")
+    job += ("--source", f"a={tmp_path}/corpus", "--source", f"b={tmp_path}/other")
+    one, two, two_again, three = (up(workers, *job) for workers in (1, 2, 2, 3))
+    expected, trained, state = train(one, [2], tail, is_plain=is_plain)[0], [], None
+    for cluster, ranks, stop in [
+        (two, [2, 2], 4),
+        (two, [2, 2], 4),
+        (two_again, [2, 2], 2),
+        (three, [1] * 3, None),
+    ]:
+        batches, state, datasets = train(cluster, ranks, tail, state=state, stop=stop, is_plain=is_plain)
+        assert cluster is two or datasets[0].part.steps[0] == 2 * len(trained)
+        trained += batches
+    assert trained == expected
+
+
 def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(up):
     cluster = up(1, *JOB)
     steps = keys_by_step(cluster.epoch(0))

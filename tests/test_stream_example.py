@@ -1,4 +1,4 @@
-"""The language model's example, on two machines under `reshuffle run`."""
+"""The language model's example, on three weighted sources and two machines under `reshuffle run`."""
 
 import re
 import subprocess
@@ -22,7 +22,9 @@ def test_the_language_model_learns_and_after_a_power_cut_ends_with_the_same_weig
     def launch(checkpoint, *flags):
         script = [EXAMPLES / "train_language_model.py", "--checkpoint", checkpoint, "--steps", 260, *flags]
         command = [sys.executable, "-m", "torch.distributed.run", *script]
-        return site.launch("ab", "--transport", transport, command=command, MASTER_PORT=free_port())
+        job = ["--transport", transport, "--readers", 8, "--repeat=code=0.5", "--repeat=docstrings=2.5"]
+        job += [f"--source={it.name}={it}" for it in (tmp_path / "corpus").iterdir()]
+        return site.launch("ab", *job, command=command, MASTER_PORT=free_port(), RESHUFFLE_CORPUS=None)
 
     whole, broken = tmp_path / "whole.pt", tmp_path / "broken.pt"
     machines = launch(whole)

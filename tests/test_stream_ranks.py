@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 from threading import Thread
 
 import pytest
@@ -195,9 +195,9 @@ def go_on_elastically(states, steps, rank, socket):
     return results
 
 
-@pytest.mark.parametrize("job", [(), ("--readers", 8)], ids=["no readers", "readers"])
+@pytest.mark.parametrize("job", ["", "--readers 8", "--readers 8 --rounds 3"])
 def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus, job):
-    cluster, states, used = up(2, *job), [None, None], [Counter(), Counter()]
+    cluster, states, used = up(2, *job.split()), [None, None], [Counter(), Counter()]
     for change, workers, steps in [
         (None, ["w0", "w0", "w1", "w1"], 10),
         ("remove", ["w0", "w0"], 2),
@@ -218,6 +218,16 @@ def test_an_elastic_resume_uses_each_token_once_an_epoch(up, corpus, job):
                 break
             counts.update(tokens_of(batch))
         assert counts == dict.fromkeys(flat(corpus.values()), 5)
+
+
+def test_an_elastic_resume_tells_apart_the_uses_of_a_sample_that_is_repeated(up, corpus, tmp_path):
+    cluster = up(1, "--readers", 8, "--repeat", "a=3", "--source", f"a={tmp_path}/corpus")
+    ranks = on_ranks(cluster, ["w0"] * 3, partial(go_on_elastically, [None, None], 30))
+    for results in zip(*ranks, strict=True):
+        counts = Counter(flat(tokens for tokens, _ in results))
+        stream = open_stream(cluster.socket("w0"), reshuffle.pack(1, 1), state=results[0][1], elastic=True)
+        counts.update(flat(map(tokens_of, takewhile(lambda _, it=stream: it.epoch < 2, stream))))
+        assert counts == dict.fromkeys(flat(corpus.values()), 6)
 
 
 def lose_the_spill_folder(folder, rank, socket):

@@ -6,7 +6,7 @@ from typing_extensions import Self
 VERSION: str
 
 _Job: TypeAlias = tuple[
-    str, int, list[str], int | None, bool, list[str], tuple[int, int], int | None, int | None
+    str, int, list[str], int | None, bool, list[str], tuple[int, int], int | None, int | None, int
 ]
 
 def unpack_row(packed: bytes, decode: Callable[[str, bytes], Any]) -> Any: ...

@@ -38,6 +38,8 @@ class Job:
     """The job's `--readers`."""
     most_steps: int | None = None
     """With readers, the steps of an epoch. Some have a few less, if a source's weight is not whole."""
+    rounds: int = 1
+    """The job's `--rounds`."""
 
 
 class Worker:

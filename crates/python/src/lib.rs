@@ -40,8 +40,9 @@ mod _native {
 struct Worker(client::Worker);
 
 /// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes,
-/// their depths in the keys of training and validation samples, readers, most steps of an epoch)
-type Job = (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32), Option<u32>, Option<u64>);
+/// their depths in the keys of training and validation samples, readers, most steps of an epoch, rounds)
+type Job =
+    (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32), Option<u32>, Option<u64>, u32);
 
 /// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader)
 type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32);
@@ -78,6 +79,7 @@ impl Worker {
                 depths,
                 readers,
                 most_steps,
+                job.rounds,
             )
         });
         Ok((identity.name, job))

@@ -118,6 +118,7 @@ pub struct JobSummary {
     pub classes: Classes,
     /// If the job has readers: how many, and the most steps that an epoch has.
     pub readers: Option<(u32, u64)>,
+    pub rounds: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -420,6 +420,7 @@ fn summary(state: &EpochState) -> JobSummary {
     let job = &state.job;
     JobSummary {
         id: state.spec.order_id(),
+        rounds: state.spec.rounds(),
         readers: state.spec.grid.as_ref().map(|grid| (grid.readers, grid.most_steps(&state.spec.sizes))),
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),

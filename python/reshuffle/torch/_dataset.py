@@ -9,12 +9,22 @@ import warnings
 import weakref
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
+from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
 import torch.utils.data
 
-from reshuffle import DividedTwice, EpochRepeated, Error, Progress, Slice, Worker
+from reshuffle import (
+    DividedTwice,
+    EpochRepeated,
+    Error,
+    PositionUnknown,
+    Progress,
+    Slice,
+    StateMismatch,
+    Worker,
+)
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
@@ -580,6 +590,10 @@ class Dataset(WorkerDataset[T]):
             here = Division(job.id, epoch, state["checkpoint"], among, *self._counted)
             if here != Division.saved_in(state):
                 return _state.checkpoint_for(state, here, job.readers), None
+            # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.
+            if job.rounds > 1 and (self._ranks.by_worker or job.epoch != epoch) and here.tail != "uneven":
+                with suppress(StateMismatch, PositionUnknown):
+                    return _state.checkpoint_for(state, here, job.readers), None
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _report_tail(self, part: Slice, start: int) -> None:
