@@ -28,6 +28,9 @@ use crate::{
     writeback::Writeback,
 };
 
+/// How many rows a core's cache surely holds.
+const PREFETCHED: usize = 512;
+
 /// A durable sample survives any crash until it is removed. A removed one may come back after a crash.
 #[derive(Debug)]
 pub struct Store {
@@ -111,6 +114,11 @@ impl Store {
     /// Where it lies in the data file. Good until it is removed or the store is shrunk.
     pub fn extents_of(&self, sample: impl Into<RecordId>) -> Option<Extents> {
         Some(self.held.get(sample.into())?.extents)
+    }
+
+    /// Makes the next questions about these samples quick.
+    pub fn prefetch(&self, samples: &[RecordId]) {
+        self.held.prefetch(samples);
     }
 
     /// Where it begins in the data file.
@@ -249,7 +257,10 @@ impl Store {
     /// Gives up those of the samples that are held or are drafts. The next write may use their room.
     pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
-        for &sample in samples {
+        for (number, &sample) in samples.iter().enumerate() {
+            if number % PREFETCHED == 1 {
+                self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
+            }
             if let Some(held) = self.held.remove(sample) {
                 slots.push(held.slot);
                 freed.extend(held.extents);
@@ -264,6 +275,12 @@ impl Store {
     /// Absent if nothing has been placed since the last write.
     pub fn begin_write(&mut self) -> Option<WriteTask> {
         (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
+    }
+
+    /// A write that overwrites all free room with zeros, so that nothing is left of what has been removed.
+    pub fn begin_scrub(&mut self) -> WriteTask {
+        self.runs.close(&mut self.space);
+        WriteTask { to_zero: self.space.holes().collect(), ..self.begin_write_or_erasure() }
     }
 
     /// After a failure, all that the write carried is dropped, and so are all drafts.
@@ -333,6 +350,7 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
+        self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
         LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 

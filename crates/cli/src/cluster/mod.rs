@@ -182,7 +182,7 @@ impl Cluster {
         let accepted = self.await_status(|_| true).and_then(|status| {
             let run = self.folder.path.display();
             ensure!(
-                status.spec.is_none_or(|it| it == spec),
+                status.spec.is_none_or(|it| it.is_same_job(&spec)),
                 "etcd has another job for {run}; put its corpus back, or give a new --dir"
             );
             Ok(())
@@ -373,7 +373,8 @@ fn check_disk(spec: &JobSpec, nodes: &NodeFlags) -> Result<()> {
     let least = spec.least_disk(nodes.workers.count());
     match nodes.disk {
         Some(disk) if disk < least => bail!(
-            "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers"
+            "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers{}",
+            spec.flags_that_fit(disk, nodes.workers.count())
         ),
         _ => Ok(()),
     }

@@ -10,6 +10,7 @@
 //! | step | the next sample of every reader | `order`, `table` |
 
 mod band;
+mod changes;
 mod choice;
 mod dealing;
 mod lot;
@@ -26,6 +27,7 @@ use std::ops::Range;
 use self::choice::{Copies, Reading, Rows, share_disk};
 pub use self::{
     band::{Band, Braids},
+    changes::{Addition, CorpusChange, OrderKey, Removal},
     dealing::Dealing,
     lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Drawn, Order},
@@ -84,6 +86,9 @@ impl Grid {
                     Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
                 grid.add_lot(spec.seed, content, &sizes, copies[source]);
             }
+        }
+        for lot in &mut grid.lots {
+            lot.drop_samples(settings.dropped());
         }
         grid
     }
@@ -158,6 +163,10 @@ impl Grid {
     /// For each band, its last tick before the epoch, if it has had one.
     pub fn ticks_before(&self, epoch: Epoch) -> Vec<Option<Tick>> {
         self.lots.iter().flat_map(|lot| lot.ticks_before(epoch)).collect()
+    }
+
+    pub fn is_dropped(&self, sample: SampleId) -> bool {
+        self.lots.get(self.lot_of(sample)).is_some_and(|lot| lot.has_dropped(sample))
     }
 
     /// Who trains on a sample in one pass over its lot. `None` if it is no training sample.

@@ -2,8 +2,11 @@
 
 use std::fmt;
 
-use reshuffle_forecast::{Job, Transport, advised_readers, forecast, ring_link_bytes};
-use reshuffle_plan::{SchemeKind, grid::Grid};
+use reshuffle_forecast::{Job, Transport, forecast, ring_link_bytes};
+use reshuffle_plan::{
+    SchemeKind,
+    grid::{Grid, GridSpec},
+};
 use reshuffle_program::units::show_bytes;
 use serde::Serialize;
 
@@ -28,7 +31,7 @@ pub struct ReaderAdvice {
 impl ReaderAdvice {
     /// `link_bytes` are those of the job as it is.
     pub fn of(job: &Job, link_bytes: u64) -> Self {
-        let advised_readers = advised_readers(job.spec.sizes.samples(), job.members.count());
+        let advised_readers = GridSpec::advised_readers(job.spec.sizes.samples(), job.members.count());
         let (readers, mut as_grid) =
             (job.spec.grid.as_ref().map(|it| it.readers), job.with(SchemeKind::Grid, job.spec.spare));
         if readers.is_none() {
