@@ -9,7 +9,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, write_corpus
-from reshuffle.torch import Dataset, EpochLoader
+from reshuffle.torch import Dataset, EpochLoader, Stream
 
 READERS, STEPS = 12, 19
 JOB = ("--readers", READERS)
@@ -172,6 +172,45 @@ def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(u
     assert list(begin(dataset.state_dict(consumed), 48)[1]) == merged(steps[9:], 4)
 
 
+def drop(cluster, keys):
+    (cluster.run / "keys").write_text("\n".join(keys))
+    cluster.command("corpus", "drop", "--keys", cluster.run / "keys")
+    cluster.epoch(1)
+
+
+def test_a_resume_after_a_drop_leaves_out_just_the_dropped_samples(up, corpus):
+    cluster, dropped = up(1, *JOB), set(list(corpus)[::9])
+    batches, state = train(cluster, [2], "uneven")[0], train(cluster, [2], "uneven", stop=4)[1]
+    stream = Stream(Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, _: key))
+    streamed = list(islice(stream, len(corpus) - 1))
+    stream.commit(100, ahead=True)
+    stream.close()
+    dataset = Dataset(cluster.socket("w0"), tail="uneven")
+    dataset.set_epoch(0)
+    by_samples = dataset.state_dict(consumed=100)
+
+    drop(cluster, dropped)
+    assert train(cluster, [2], "uneven", state=state)[0] == [sorted(set(it) - dropped) for it in batches[4:]]
+    stream.load_state_dict(stream.state_dict())
+    rest = [key for key in streamed[100:] if key not in dropped]
+    assert list(islice(stream, len(rest))) == rest
+    dataset.set_epoch(0)
+    with pytest.raises(reshuffle.StateMismatch, match="corpus drop"):
+        dataset.load_state_dict(by_samples)
+
+
+def test_a_loader_follows_a_corpus_that_grows_and_its_state_stays_valid(up, corpus, tmp_path):
+    cluster, added = up(1, *JOB, "--source", f"a={tmp_path}/corpus"), write_corpus(tmp_path / "new", 100, 200)
+    dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, _: key)
+    loader = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(24), collate_fn=sorted))
+    state = train(cluster, [1], "uneven", stop=4)[1]
+    first = list(loader)
+    cluster.command("corpus", "add", f"b={tmp_path}/new")
+    second = list(loader)
+    assert (len({*chain(*second)}), len(second)) == (len(corpus) + len(added), len(loader))
+    assert train(cluster, [3], "uneven", state=state)[0] == first[4:]
+
+
 def test_what_would_train_on_other_samples_is_refused(up):
     one, five = up(1, *JOB), up(5, *JOB)
     with pytest.raises(reshuffle.Error, match="batch_sampler"):
@@ -181,6 +220,10 @@ def test_what_would_train_on_other_samples_is_refused(up):
     with pytest.raises(reshuffle.Error, match="13 ranks, but only"):
         train(one, [13], "drop", global_batch=12)
 
+    state = train(one, [1], "pad", stop=1)[1]
+    for flag in ("--order-seed", "--epoch-offset"):
+        with pytest.raises(reshuffle.StateMismatch, match=flag):
+            train(up(1, *JOB, flag, 3), [1], "pad", state=state)
     within_a_step = train(one, [1], "pad", is_plain=True, global_batch=5, stop=1)[1]
     with pytest.raises(reshuffle.StateMismatch, match="not saved between two steps"):
         train(one, [2], "pad", is_plain=True, state=within_a_step)

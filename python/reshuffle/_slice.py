@@ -96,7 +96,7 @@ class Steps(_LazyList[int]):
         self._table = table
 
     def _fetch(self, position: int) -> int:
-        return self._table.place(position)[0]
+        return self._table.step(position)
 
 
 class Samples(_LazySequence[bytes]):

@@ -29,6 +29,7 @@ class StepTable:
         end_step: How many steps the whole epoch has.
         holes: The cells with no sample, in order. Those before `first_step` are listed too.
         most_holes: The most that any reader of the job has in the epoch.
+        all_holes: Those of all readers together.
     """
 
     def __init__(
@@ -39,16 +40,15 @@ class StepTable:
         end_step: int,
         holes: Sequence[int],
         most_holes: int,
+        all_holes: int,
     ) -> None:
         self.job_readers, self.readers, self.steps = job_readers, readers, range(first_step, end_step)
-        self.holes, self.most_holes = holes, most_holes
+        self.holes, self.most_holes, self.all_holes = holes, most_holes, all_holes
         self.cells = range(first_step * len(readers), end_step * len(readers))
         self._holes = Gaps([it - self.cells.start for it in holes if it in self.cells])
 
-    def place(self, position: int) -> tuple[int, int]:
-        """The step and the reader of a position in the slice."""
-        step, column = divmod(self.cells[self._holes.other(position)], len(self.readers))
-        return step, self.readers[column]
+    def step(self, position: int) -> int:
+        return self.cells[self._holes.other(position)] // len(self.readers)
 
     def position(self, cell: int) -> int:
         """How many of the slice's samples come before this cell."""

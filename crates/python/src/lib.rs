@@ -44,8 +44,8 @@ struct Worker(client::Worker);
 type Job =
     (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32), Option<u32>, Option<u64>, u32);
 
-/// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader)
-type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32);
+/// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader, all holes)
+type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32, u64);
 
 #[pymethods]
 impl Worker {
@@ -164,7 +164,15 @@ impl Slice {
     #[getter]
     fn steps(&self) -> Option<Steps<'_>> {
         let it = self.0.steps()?;
-        Some((it.job_readers, &it.readers, it.steps.start, it.steps.end, &it.holes, it.most_holes))
+        Some((
+            it.job_readers,
+            &it.readers,
+            it.steps.start,
+            it.steps.end,
+            &it.holes,
+            it.most_holes,
+            it.all_holes,
+        ))
     }
 
     fn __len__(&self) -> usize {

@@ -219,6 +219,7 @@ mod tests {
                 job: job_tag(JOB),
                 sequence,
                 sample: sample.into(),
+                original_size: Default::default(),
                 hash,
                 key: vec![],
                 extents,

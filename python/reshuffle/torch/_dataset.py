@@ -209,8 +209,6 @@ class Dataset(WorkerDataset[T]):
         ranks.check_membership(epoch, part.members)
         if late:
             late.check_slice(part)
-        if saved and not state and part._table:
-            _state.check_no_hole_is_skipped(saved, part._table)
         _survivors.note_slice(self._socket, part)
 
         start = self._start_in(state, part)
@@ -574,7 +572,7 @@ class Dataset(WorkerDataset[T]):
         return Division.of(part, *self._counted)
 
     @property
-    def _counted(self) -> tuple[list[int], _state.Counted]:
+    def _counted(self) -> tuple[list[int], str]:
         """The ranks and the tail of a state. A count of steps depends on neither."""
         return ([1], "steps") if self._batches else (self._ranks.per_worker, self._tail)
 
@@ -588,7 +586,8 @@ class Dataset(WorkerDataset[T]):
         if self._elastic or job.readers:
             among = members or sorted(self._ranks.by_worker or job.members)
             here = Division(job.id, epoch, state["checkpoint"], among, *self._counted)
-            if here != Division.saved_in(state):
+            # Only the slice will show whether the holes are the same.
+            if here != Division.saved_in(state)._replace(tail=state["tail"].split()[0]):
                 return _state.checkpoint_for(state, here, job.readers), None
             # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.
             if job.rounds > 1 and (self._ranks.by_worker or job.epoch != epoch) and here.tail != "uneven":

@@ -2,12 +2,10 @@
 
 import json
 from collections.abc import Mapping
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
 from reshuffle._checkpoint import MAX_COUNT, at_step
-from reshuffle._step_table import StepTable
-from reshuffle.torch._positions import Tail
 
 VERSION = 2
 TO_DIVIDE_THE_REST = (
@@ -16,8 +14,6 @@ TO_DIVIDE_THE_REST = (
 )
 
 State = Mapping[str, Any]
-# What a state counts: a rank's samples under that tail, or with a batch sampler the steps.
-Counted = Tail | Literal["steps"]
 
 
 class Division(NamedTuple):
@@ -30,10 +26,13 @@ class Division(NamedTuple):
     members: list[str]
     local_ranks: list[int]
     """For each member, or one number for all."""
-    tail: Counted
+    tail: str
+    """The dataset's, or "steps" with a batch sampler. "uneven" also says how many holes it passes over."""
 
     @classmethod
-    def of(cls, part: Slice, local_ranks: list[int], tail: Counted) -> "Division":
+    def of(cls, part: Slice, local_ranks: list[int], tail: str) -> "Division":
+        if tail == "uneven" and part._table and part._table.all_holes:
+            tail += f" past {part._table.all_holes} holes"
         return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
 
     @classmethod
@@ -45,7 +44,7 @@ def saved(division: Division, start: int, consumed: int | None, length: int) -> 
     """The state of a rank that began at sample `start` of its `length`, and has `consumed` some since."""
     trained = start + (consumed or 0)
     # Never move on under "uneven": another rank may have samples left, and all must ask for one epoch.
-    is_over = trained >= length and division.tail != "uneven"
+    is_over = trained >= length and not division.tail.startswith("uneven")
     return {
         "version": VERSION,
         **division._asdict(),
@@ -110,6 +109,8 @@ def start_in(state: State, division: Division, rank: str) -> int:
             other_way = TO_DIVIDE_THE_REST
             if name == "members" and len(value) == len(state[name]):
                 other_way = f"launch with `reshuffle run --members {','.join(state[name])}`, or {other_way}"
+            if name == "tail" and "holes" in value and state[name].startswith("uneven"):
+                other_way = "for states that outlast a `corpus drop`, use batch_sampler() or another tail"
             raise _mismatch(state, name, value, other_way)
     return start_of(state, rank)
 
@@ -145,15 +146,10 @@ def _steps_taken(state: State, readers: int) -> int:
     if state["tail"] == "steps" or trained in (0, MAX_COUNT):
         return first + trained
     steps, beyond = divmod(trained * int(ranks[0]) * len(state["members"]), readers)
-    if beyond or len(set(ranks)) > 1 or readers % len(state["members"]):
+    # Ranks that pass over holes are at different steps after equal counts of samples.
+    if beyond or "holes" in state["tail"] or len(set(ranks)) > 1 or readers % len(state["members"]):
         raise _not_between_steps(readers)
     return first + steps
-
-
-def check_no_hole_is_skipped(state: State, table: StepTable) -> None:
-    """Under "uneven" ranks pass over holes, so equal counts of samples end at different steps."""
-    if state["tail"] == "uneven" and table.most_holes and state["trained"] not in (0, MAX_COUNT):
-        raise _not_between_steps(table.job_readers)
 
 
 def _not_between_steps(readers: int) -> StateMismatch:

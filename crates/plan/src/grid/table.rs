@@ -20,6 +20,8 @@ pub struct StepTable {
     pub holes: Vec<u64>,
     /// The most that any reader of the job has in the epoch.
     pub most_holes: u32,
+    /// Of all readers together.
+    pub all_holes: u64,
 }
 
 impl StepTable {
@@ -67,12 +69,24 @@ impl Grid {
                 Some(_) => {}
             }
         }
-        let (steps, most_holes) = (from_step.min(order.steps())..order.steps(), self.most_holes(epoch));
-        (samples, StepTable { job_readers: self.readers, readers: readers.into(), steps, holes, most_holes })
+        let (steps, counts) = (from_step.min(order.steps())..order.steps(), self.holes_by_reader(epoch));
+        let (most_holes, all_holes) =
+            (counts.iter().max().map_or(0, |&most| most as u32), counts.iter().sum());
+        (
+            samples,
+            StepTable {
+                job_readers: self.readers,
+                readers: readers.into(),
+                steps,
+                holes,
+                most_holes,
+                all_holes,
+            },
+        )
     }
 
     /// Its cost goes by the holes, and not by the corpus.
-    fn most_holes(&self, epoch: Epoch) -> u32 {
+    fn holes_by_reader(&self, epoch: Epoch) -> Vec<u64> {
         let (mut read, mut holes) = (FxHashMap::<_, Range<u32>>::default(), vec![0; self.readers as usize]);
         for stretch in self.stretches(epoch) {
             // A band's stretches of one tick follow each other with no gap.
@@ -89,6 +103,6 @@ impl Grid {
                 }
             }
         }
-        holes.into_iter().max().unwrap_or(0)
+        holes
     }
 }

@@ -32,17 +32,20 @@ def fingerprint(key: str) -> int:
 
 
 class Cells(NamedTuple):
-    """Where a rank's share lies in the step table."""
+    """A rank's share of the step table. Holes have an index too, so a dropped sample changes no other's."""
 
     table: StepTable
-    positions: range
+    cells: range
+
+    def holes(self) -> set[int]:
+        return {self.cells.index(it) for it in self.table.holes if it in self.cells}
 
     def step(self, index: int) -> int:
-        return self.table.place(self.positions[index])[0] if index < len(self.positions) else END
+        return self.cells[index] // len(self.table.readers) if index < len(self.cells) else END
 
     def fingerprint(self, index: int) -> int:
-        step, reader = self.table.place(self.positions[index])
-        return step * self.table.job_readers + reader + 1
+        step, column = divmod(self.cells[index], len(self.table.readers))
+        return step * self.table.job_readers + self.table.readers[column] + 1
 
 
 def unpacked(text: str) -> list[int]:

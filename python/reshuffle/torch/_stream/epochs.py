@@ -259,8 +259,8 @@ class Epochs:
                 "so its position means nothing here; resume on the machines that it had"
             )
         self.members = part.members
-        positions = range(ranks.local_rank, len(part), ranks.local_ranks)
-        share = Share(part, positions, first, rest, discards=dataset._discards is not None)
+        turns = slice(ranks.local_rank, None, ranks.local_ranks)
+        share = Share(part, turns, first, rest, discards=dataset._discards is not None)
         if share.cells and start.fingerprints:
             self._cells[epoch] = share.cells
         return share

@@ -24,32 +24,30 @@ CHUNK_BYTES = 2**20
 class Share:
     """Every `local_ranks`-th sample of a slice. One thread may read it while another sets it aside."""
 
-    def __init__(
-        self, part: Slice, positions: range, first_needed: int, rest: Rest, *, discards: bool
-    ) -> None:
+    def __init__(self, part: Slice, turns: slice, first_needed: int, rest: Rest, *, discards: bool) -> None:
         self.epoch = part.epoch
-        self.cells = Cells(part._table, positions) if part._table else None
+        self.cells = Cells(part._table, part._table.cells[turns]) if part._table else None
         self.used_tokens: dict[int, int] = {}
         """By index, how much of a sample was trained on before an elastic resume."""
-        self._done: set[int] = set()
+        self._done = self.cells.holes() if self.cells else set()
         self._part: Slice | None = part
         self._spill: _Spill | None = None
-        self._positions = positions
+        self._places = self.cells.cells if self.cells else range(len(part))[turns]
         self._first_unread = first_needed
         self._discards = Discards() if discards else None
         self._lock = threading.Lock()
-        if rest.done or rest.used_tokens:
-            self._recognise(part, rest)
-        self._discard(part, [*range(min(first_needed, len(positions))), *self._done])
+        recognised = self._recognise(part, rest) if rest.done or rest.used_tokens else []
+        self._discard(part, [*self.not_done(range(min(first_needed, len(self._places)))), *recognised])
+        self._done.update(recognised)
 
     def fingerprint(self, sample: Sample) -> int:
         return self.cells.fingerprint(sample[0]) if self.cells else fingerprint(sample[1])
 
     def indices_from(self, first: int) -> Iterator[int]:
-        return self.not_done(range(first, len(self._positions)))
+        return self.not_done(range(first, len(self._places)))
 
     def not_done(self, indices: Iterable[int]) -> Iterator[int]:
-        """Leaves out the samples that were trained on before an elastic resume."""
+        """Leaves out holes, and the samples that were trained on before an elastic resume."""
         return (it for it in indices if it not in self._done) if self._done else iter(indices)
 
     def read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
@@ -60,7 +58,7 @@ class Share:
     def set_aside(self, folder: str | None) -> None:
         """Copies the unread samples out of the slice, which may then be given up."""
         with self._lock:
-            if self._part is not None and self._first_unread < len(self._positions):
+            if self._part is not None and self._first_unread < len(self._places):
                 unread = self.indices_from(self._first_unread)
                 self._spill = _Spill(folder, self._first_unread)
                 while chunk := self._read_chunk(unread):
@@ -78,7 +76,7 @@ class Share:
         part, read, size = self._part, [], 0
         keys = () if part is None else part.keys
         for index in indices:
-            position = self._positions[index]
+            position = self._position(index)
             if part is not None:
                 sample: Sample | None = index, keys[position], part[position]
             else:
@@ -93,18 +91,23 @@ class Share:
             self._discard(part, read)
         return chunk
 
-    def _recognise(self, part: Slice, rest: Rest) -> None:
-        done, keys, cells = set(unpacked(rest.done)), part.keys, self.cells
-        for index in range(self._first_unread, len(self._positions)):
-            sample = cells.fingerprint(index) if cells else fingerprint(keys[self._positions[index]])
+    def _recognise(self, part: Slice, rest: Rest) -> list[int]:
+        """Returns the samples that are done with."""
+        done, keys, cells, recognised = set(unpacked(rest.done)), part.keys, self.cells, []
+        for index in self.indices_from(self._first_unread):
+            sample = cells.fingerprint(index) if cells else fingerprint(keys[self._places[index]])
             if sample in done:
-                self._done.add(index)
+                recognised.append(index)
             elif sample in rest.used_tokens:
                 self.used_tokens[index] = rest.used_tokens[sample]
+        return recognised
+
+    def _position(self, index: int) -> int:
+        return self.cells.table.position(self._places[index]) if self.cells else self._places[index]
 
     def _discard(self, part: Slice, indices: list[int]) -> None:
         if self._discards:
-            self._discards.add(part, map(self._positions.__getitem__, indices))
+            self._discards.add(part, map(self._position, indices))
 
 
 class _Spill:
