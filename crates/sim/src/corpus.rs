@@ -85,14 +85,17 @@ impl MemoryCorpus {
     }
 
     pub fn sizes(&self) -> SizeProfile {
-        let profile = |labels: &[Label]| SizeProfile::of(labels.len() as u64, |it| labels[it as usize].size);
-        let (mut training, split) = self.labels.split_at(self.training_samples as usize);
-        if self.sources.len() == 1 {
-            return profile(training).with_validation(profile(split));
-        }
-        let next = |&samples: &u64| training.split_off(..samples as usize).map(profile);
-        SizeProfile::joined(&Vec::from_iter(self.sources.iter().filter_map(next)))
-            .with_validation(profile(split))
+        let training = match &Vec::from_iter((0..self.sources.len()).map(|source| self.sizes_of(source)))[..]
+        {
+            [only] => only.clone(),
+            several => SizeProfile::joined(several),
+        };
+        training.with_validation(profile(&self.labels[self.training_samples as usize..]))
+    }
+
+    pub fn sizes_of(&self, source: usize) -> SizeProfile {
+        let first: u64 = self.sources[..source].iter().sum();
+        profile(&self.labels[first as usize..][..self.sources[source] as usize])
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {
@@ -117,6 +120,10 @@ impl MemoryCorpus {
             _ => Ok(()),
         }
     }
+}
+
+fn profile(labels: &[Label]) -> SizeProfile {
+    SizeProfile::of(labels.len() as u64, |it| labels[it as usize].size)
 }
 
 impl Corpus for MemoryCorpus {

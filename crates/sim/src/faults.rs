@@ -68,6 +68,8 @@ pub enum Fault {
     Upgrade,
     /// A worker restarts with stored XORs that were made wrongly. Only in jobs with readers.
     WrongXors,
+    /// An operator drops samples or adds a source. Only in jobs that are aimed at it.
+    ChangeCorpus,
 }
 
 impl Fault {

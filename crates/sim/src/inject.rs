@@ -92,6 +92,7 @@ impl World {
                 let other = self.random.pick(&self.folders).disk.snapshot();
                 self.swap_disk(worker, &other, lasts)?;
             }
+            Fault::ChangeCorpus => self.change_corpus(master),
             Fault::WrongXors => self.make_xors_wrong(worker, lasts)?,
             Fault::FlipBytes => {
                 for _ in 0..self.random.scale(1..8) {

@@ -11,7 +11,7 @@
 //! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
 //! The second half of each of those ranges, such as from 500000000 on, has launches as by `reshuffle run`.
 //! From 3000000000 on, each billion is aimed at one kind of fault. `scenario.rs` lists them.
-//! Any of those seeds plus 100000000000 is that kind of job with readers. Twice that adds a mixture, and thrice rounds.
+//! Any of those seeds plus 100000000000 is that kind of job with readers. Its multiples add more: see `readers.rs`.
 
 mod bad_peer;
 mod clients;
@@ -48,7 +48,7 @@ mod world;
 
 pub use self::{
     faults::Fault,
-    readers::{FIRST_MIXTURE_SEED, FIRST_READERS_SEED, FIRST_ROUNDS_SEED},
+    readers::{FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED, FIRST_ROUNDS_SEED},
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
         FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,

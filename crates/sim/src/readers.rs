@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use reshuffle_plan::{
     SchemeKind,
-    grid::{GridSpec, Source, Weight},
+    grid::{Addition, CorpusChange, GridSpec, Source, Weight},
 };
 use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
+use reshuffle_wire::control::ToMaster;
 
 use crate::{
     faults::Fault,
@@ -25,6 +26,9 @@ pub const FIRST_READERS_SEED: u64 = 100_000_000_000;
 pub const FIRST_MIXTURE_SEED: u64 = 2 * FIRST_READERS_SEED;
 /// From here on epochs come in rounds, and a third of the corpora are mixtures.
 pub const FIRST_ROUNDS_SEED: u64 = 3 * FIRST_READERS_SEED;
+
+/// From here on epochs are whole, and samples are dropped and added meanwhile.
+pub const FIRST_CHANGES_SEED: u64 = 4 * FIRST_READERS_SEED;
 
 /// No corpus is enlarged beyond these.
 const MOST_SAMPLES: u64 = 1000;
@@ -55,6 +59,9 @@ impl Scenario {
         if self.faults.contains(&Fault::FlipBytes) || self.faults.contains(&Fault::OlderDisk) {
             self.faults.push(Fault::WrongXors);
         }
+        if seed >= FIRST_CHANGES_SEED {
+            return self.plan_changes();
+        }
         if seed >= FIRST_MIXTURE_SEED && (seed < FIRST_ROUNDS_SEED || random.one_in(3)) {
             self.mix(random);
         }
@@ -67,6 +74,19 @@ impl Scenario {
     /// Whether each epoch is the whole corpus, in whole slices. Other jobs have no exact figures for their bytes.
     pub fn is_one_pass(&self) -> bool {
         self.spec.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.is_empty())
+    }
+
+    /// The job begins with half of the corpus. One with a validation split cannot grow.
+    fn plan_changes(&mut self) {
+        if self.fault_mix != FaultMix::Random || self.long_pass.is_some() {
+            return;
+        }
+        self.faults.extend(vec![Fault::ChangeCorpus; 1 + self.faults.len() / 4]);
+        let may_grow = self.spec.sizes.validation_ids().is_empty() && self.spec.sizes.samples() > 1;
+        self.corpus = Arc::new(self.corpus.in_sources(1 + u64::from(may_grow)));
+        if may_grow {
+            self.spec.sizes = self.corpus.sizes_of(0);
+        }
     }
 
     fn grid(&mut self) -> &mut GridSpec {
@@ -108,6 +128,24 @@ impl Scenario {
 }
 
 impl World {
+    pub fn change_corpus(&mut self, master: Host) {
+        let (corpus, random) = (&self.scenario.corpus, &mut self.random);
+        let change = match corpus.sources().get(1).filter(|_| random.one_in(3)) {
+            Some(&samples) => CorpusChange::Add {
+                name: "added".into(),
+                weight: Weight::ONE,
+                sizes: corpus.sizes_of(1),
+                addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
+                sources_before: 1,
+            },
+            None => {
+                let samples = corpus.sources().iter().sum();
+                CorpusChange::Drop((0..=random.below(4)).map(|_| random.within(0..samples)).collect())
+            }
+        };
+        self.request(master, ToMaster::ChangeCorpus(change.into()));
+    }
+
     /// The worker comes back with XORs that pass their own hashes, but have wrong bytes.
     pub fn make_xors_wrong(&mut self, worker: usize, lasts: Duration) -> Verdict {
         let (copy, name) = (MemoryDisk::new(), Host::Worker(worker).to_string());

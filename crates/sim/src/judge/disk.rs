@@ -190,6 +190,17 @@ impl DiskWatch {
         Ok(())
     }
 
+    pub fn check_erased(&self, sample: SampleId, content: &[u8]) -> Verdict {
+        // A shorter sample could be found by chance.
+        let Some(start) = content.get(..12) else { return Ok(()) };
+        ensure!(
+            !self.disk.visible(File::Data).windows(start.len()).any(|bytes| bytes == start),
+            "drop: {} is ready for another epoch, and still has bytes of sample {sample}",
+            self.name
+        );
+        Ok(())
+    }
+
     /// Whether the worker may not know yet that its copy is bad.
     pub fn was_damaged_at_the_start(&self, sample: SampleId) -> bool {
         self.inherited_damage.contains(&sample)

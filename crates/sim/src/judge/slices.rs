@@ -36,6 +36,14 @@ impl Slices {
         }
     }
 
+    /// Turns to the settings that a release has, by a worker's latest. They differ only once the corpus has changed.
+    pub fn go_by(&mut self, latest: Option<&JobSpec>, serial: u64) -> &mut Self {
+        if let Some(spec) = latest.map(|it| it.as_of(serial)).filter(|spec| **spec != self.spec) {
+            (self.spec, self.known) = (spec.into_owned(), BTreeMap::new());
+        }
+        self
+    }
+
     /// In training order, and empty for a worker that is no member.
     pub fn of(&mut self, portion: &Portion, members: &Membership, worker: &str) -> Result<Slice, String> {
         let slices = &self.dealt(portion, members)?.slices;
@@ -165,10 +173,16 @@ impl Slices {
                 slices[dealing.worker(drawn.reader) as usize].push(drawn.sample);
             }
         }
+        let dropped = BTreeSet::from_iter(self.spec.grid.iter().flat_map(|grid| grid.dropped()));
         let is_one_pass = self.spec.grid.as_ref().is_some_and(|grid| grid.sources.is_empty());
         ensure!(
-            !is_one_pass || uses.iter().map(|it| it.0).eq(0..self.spec.sizes.samples()),
-            "promise 1: epoch {} does not draw the whole corpus",
+            uses.iter().all(|it| !dropped.contains(&it.0))
+                && (!is_one_pass
+                    || uses
+                        .iter()
+                        .map(|it| it.0)
+                        .eq((0..self.spec.sizes.samples()).filter(|it| !dropped.contains(it)))),
+            "promise 1: epoch {} does not draw just what the corpus has",
             portion.epoch
         );
         let samples = grid.readers() * order.steps().saturating_sub(portion.first_step());

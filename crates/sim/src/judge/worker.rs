@@ -13,7 +13,7 @@ use std::{
 
 use reshuffle_list::List;
 use reshuffle_node::{HEARTBEAT, Time};
-use reshuffle_plan::{Arrival, Epoch, Membership, Needs, Portion, SampleId, Share, Stream, Wanted};
+use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Needs, Portion, SampleId, Share, Stream, Wanted};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
@@ -73,6 +73,8 @@ struct Knowledge {
     reported_at: Option<Time>,
     /// Of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
+    /// Of its latest record, if the job has readers.
+    spec: Option<JobSpec>,
     roster: Option<Membership>,
     launch: EffectiveLaunch,
     release: Option<Release>,
@@ -167,6 +169,9 @@ impl WorkerWatch {
         let (coming, goal, known) = (directive.coming(), directive.goal, &mut self.process);
         let (roster, release) =
             (record.map(|it| &it.payload.roster), record.and_then(|it| it.payload.release.clone()));
+        if let Some(record) = record.filter(|it| it.payload.spec.grid.is_some()) {
+            known.spec = Some(record.payload.spec.clone());
+        }
         known.told.extend(release.clone().zip(record.map(|it| it.number)));
         if known.term.0 != term {
             known.term = (term, None);
@@ -180,6 +185,7 @@ impl WorkerWatch {
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         let mut is_new_release = false;
         if let Some(release) = release {
+            slices.go_by(known.spec.as_ref(), release.serial);
             let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
             let earlier_bytes = mem::replace(&mut known.readable_bytes, bytes);
             let last = known.release.replace(release.clone());
@@ -211,6 +217,7 @@ impl WorkerWatch {
     fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
         let (goal, known) = (self.process.goal, &mut self.process);
         let Some(roster) = &known.roster else { return Ok(()) };
+        slices.go_by(known.spec.as_ref(), known.coming_serial());
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = match slices.spec.grid {
             // A product that is whole may be rounded either way.
@@ -289,7 +296,7 @@ impl WorkerWatch {
                 let RoleInfo::Worker(info) = &**role else { return Ok(()) };
                 self.course.greets(name, &info.course)
             }
-            ToMaster::Worker(report) => self.reported(now, report),
+            ToMaster::Worker(report) => self.reported(now, report, slices),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
             ToMaster::Vote(vote) if !self.disk.has_failed => self.voted(vote),
             _ => Ok(()),
@@ -309,7 +316,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    fn reported(&mut self, now: Time, report: &WorkerReport) -> Verdict {
+    fn reported(&mut self, now: Time, report: &WorkerReport, slices: &Slices) -> Verdict {
         let (known, name) = (&mut self.process, &self.name);
         known.running_for += (now - known.reported_at.replace(now).unwrap_or(now)).min(HEARTBEAT);
         let running_for = known.running_for;
@@ -351,6 +358,9 @@ impl WorkerWatch {
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
             known.validation.note_arrivals(&self.disk);
+            for sample in known.dropped_for_good() {
+                self.disk.check_erased(sample, slices.corpus.content(sample))?;
+            }
         }
         Ok(())
     }
@@ -467,6 +477,7 @@ impl WorkerWatch {
         if has_left || (known.knows_its_readers && !is_later) || Some(&release) == known.release.as_ref() {
             return Ok(());
         }
+        slices.go_by(known.spec.as_ref(), release.serial);
         let bytes = slices.bytes_in_hand(&release.portion(), &release.members, &self.name)?;
         known.held_over = Some((release, bytes));
         self.set_budget(true, slices)
@@ -492,6 +503,7 @@ impl WorkerWatch {
             self.last_given
         );
         known.held_over.take_if(|(held, _)| *held != release);
+        slices.go_by(known.spec.as_ref(), release.serial);
         known.served = (Some(release.clone()), slices.of(&release.portion(), &release.members, name)?);
         known.knows_its_readers = true;
         Ok(())
@@ -729,6 +741,19 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 }
 
 impl Knowledge {
+    /// Of the release that the link works towards.
+    fn coming_serial(&self) -> u64 {
+        let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
+        self.release.as_ref().map_or(0, |release| release.serial) + u64::from(!is_filling)
+    }
+
+    /// The samples that were dropped before any release which trainers may still read.
+    fn dropped_for_good(&self) -> Vec<SampleId> {
+        let oldest = self.held_over.as_ref().map(|(held, _)| held).or(self.release.as_ref());
+        let spec = self.spec.as_ref().zip(oldest).map(|(spec, release)| spec.as_of(release.serial));
+        spec.iter().flat_map(|spec| &spec.grid).flat_map(|grid| grid.dropped()).collect()
+    }
+
     /// For a release that only trainers have told it of, the first record that it was told at all.
     fn first_told_in(&self, release: &Release) -> BallotNumber {
         let told = self.told.iter().find(|(told, _)| told == release).or(self.told.first());
