@@ -7,6 +7,7 @@ import threading
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 from reshuffle import Slice, Unreadable
 from reshuffle.torch._discards import Discards
@@ -37,7 +38,7 @@ class Share:
         self._discards = Discards() if discards else None
         self._lock = threading.Lock()
         recognised = self._recognise(part, rest) if rest.done or rest.used_tokens else []
-        self._discard(part, [*self.not_done(range(min(first_needed, len(self._places)))), *recognised])
+        self._discard(part, chain(self.not_done(range(min(first_needed, len(self._places)))), recognised))
         self._done.update(recognised)
 
     def fingerprint(self, sample: Sample) -> int:
@@ -105,7 +106,7 @@ class Share:
     def _position(self, index: int) -> int:
         return self.cells.table.position(self._places[index]) if self.cells else self._places[index]
 
-    def _discard(self, part: Slice, indices: list[int]) -> None:
+    def _discard(self, part: Slice, indices: Iterable[int]) -> None:
         if self._discards:
             self._discards.add(part, map(self._position, indices))
 
