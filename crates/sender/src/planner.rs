@@ -19,12 +19,18 @@ use super::{
     transport::ChunkId,
 };
 
-/// Small enough to keep many readers busy, large enough to make a thread's wake-up worth while.
-const BATCH_BYTES: u64 = 512 << 10;
 const BATCH_ITEMS: usize = 512;
 /// A task begins no further segment once it has made this many batches, or as many as the encoders have.
 /// Planning late keeps memory small, and codes against the newest map.
 const TASK_BATCHES: usize = 32;
+
+/// How much the encoders take.
+#[derive(Clone, Copy)]
+pub struct Appetite {
+    /// That they have now.
+    pub batches: usize,
+    pub batch_bytes: u64,
+}
 
 /// The event loop's side of planning.
 pub struct Planner {
@@ -64,7 +70,7 @@ pub struct PlanTask {
     chunks: Vec<(ChunkId, Range<u32>)>,
     changes: Changes,
     tables: Option<Box<Tables>>,
-    wanted_batches: usize,
+    appetite: Appetite,
     planned: Vec<PlannedSegment>,
 }
 
@@ -110,7 +116,7 @@ impl Planner {
     }
 
     /// A task for the next unplanned segments, if there are any and no task is running.
-    pub fn start(&mut self, assignment: &Assignment, batches_under_way: usize) -> Option<PlanTask> {
+    pub fn start(&mut self, assignment: &Assignment, appetite: Appetite) -> Option<PlanTask> {
         let Phase::Idle(tables) = &mut self.phase else { return None };
         let chunks: Vec<_> = assignment.unplanned().collect();
         if chunks.is_empty() {
@@ -118,8 +124,7 @@ impl Planner {
         }
         let (tables, changes) = (tables.take(), mem::take(&mut self.changes));
         self.phase = Phase::Running;
-        let wanted_batches = TASK_BATCHES.max(batches_under_way);
-        Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new(), wanted_batches })
+        Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new(), appetite })
     }
 
     /// Takes a task back, and returns what it has planned. Its chunks may have been abandoned since.
@@ -144,10 +149,10 @@ impl PlanTask {
         let mut batches_made = 0;
         for (chunk, segments) in mem::take(&mut self.chunks) {
             for segment in segments {
-                let batches = tables.plan(self.goal, chunk, segment);
+                let batches = tables.plan(self.goal, chunk, segment, self.appetite.batch_bytes);
                 batches_made += batches.len();
                 self.planned.push(PlannedSegment { chunk, segment, batches });
-                if batches_made >= self.wanted_batches {
+                if batches_made >= TASK_BATCHES.max(self.appetite.batches) {
                     return;
                 }
             }
@@ -166,13 +171,13 @@ impl Tables {
         Self { members, layout, addresses, spec: spec.clone(), map }
     }
 
-    fn plan(&mut self, goal: Goal, chunk: ChunkId, segment: u32) -> Vec<Batch> {
+    fn plan(&mut self, goal: Goal, chunk: ChunkId, segment: u32, batch_bytes: u64) -> Vec<Batch> {
         let (mut batches, mut items, mut bytes) = (Vec::new(), VecDeque::new(), 0);
         let add = &mut |broadcast| {
             let Broadcast { samples, packets, receivers } = broadcast;
             bytes += samples.iter().map(|&sample| self.spec.sizes.bounds(sample).1).sum::<u64>();
             items.push_back(Item { span: None, samples, packets, to: self.addresses.receivers(&receivers) });
-            if bytes >= BATCH_BYTES || items.len() >= BATCH_ITEMS {
+            if bytes >= batch_bytes || items.len() >= BATCH_ITEMS {
                 batches.push(Batch::new(BatchKind::Stream(chunk), mem::take(&mut items)));
                 bytes = 0;
             }

@@ -12,6 +12,7 @@ use reshuffle_plan::SizeProfile;
 use super::{
     batch::Batch,
     fair_queue::FairQueue,
+    planner::Appetite,
     pool::{Task, TaskPool},
     throughput::Throughput,
 };
@@ -62,8 +63,8 @@ impl<T> SendQueue<T> {
         self.waiting.len() < pool.width().max(self.encoding)
     }
 
-    pub fn batches_under_way(&self) -> usize {
-        self.encoding
+    pub fn appetite(&self) -> Appetite {
+        Appetite { batches: self.encoding, batch_bytes: self.sent.batch_bytes() }
     }
 
     pub fn is_encoding(&self) -> bool {

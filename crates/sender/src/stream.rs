@@ -78,7 +78,7 @@ impl StreamSender {
         self.queue.submit(pool, sizes);
         if self.queue.is_running_low(pool)
             && let Some(assignment) = &self.assignment
-            && let Some(task) = self.planner.start(assignment, self.queue.batches_under_way())
+            && let Some(task) = self.planner.start(assignment, self.queue.appetite())
         {
             pool.submit(Task::Plan(Box::new(task)));
         }

@@ -6,6 +6,10 @@ use reshuffle_node::{Time, machine::ms};
 
 const INTERVAL: Duration = ms(50);
 const HALF_LIFE: Duration = ms(2000);
+/// What a thread is given at once: little enough to keep many busy, and enough to make a wake-up worth while.
+const BATCH: Duration = Duration::from_micros(500);
+const MIN_BATCH_BYTES: u64 = 512 << 10;
+const MAX_BATCH_BYTES: u64 = 2 << 20;
 
 /// The highest rate that has lately lasted for two intervals. One alone may only have filled a queue.
 #[derive(Default)]
@@ -26,6 +30,10 @@ impl Throughput {
             *self = Self { began_at: now, bytes: 0, last_bytes_per_s: rate, peak_bytes_per_s };
         }
         self.bytes += bytes;
+    }
+
+    pub fn batch_bytes(&self) -> u64 {
+        self.bytes_in(BATCH).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
     }
 
     pub fn bytes_in(&self, time: Duration) -> u64 {

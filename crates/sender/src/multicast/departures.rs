@@ -7,8 +7,6 @@ use reshuffle_node::{Action, LinkId, Outbox, machine::ms};
 
 use crate::throughput::Throughput;
 
-/// Makes a thread's wake-up worth while.
-const BATCH_BYTES: u64 = 512 << 10;
 /// So much is under way, which keeps the threads busy while the event loop is not. A repair waits behind it.
 const WINDOW: Duration = ms(8);
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
@@ -37,12 +35,12 @@ impl<Sequel> Departures<Sequel> {
         self.bytes < throughput.bytes_in(WINDOW).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
-    pub fn add(&mut self, group: Ipv4Addr, burst: UnsealedBurst, out: &mut Outbox) {
+    pub fn add(&mut self, group: Ipv4Addr, burst: UnsealedBurst, throughput: &Throughput, out: &mut Outbox) {
         let bytes = burst.sealed_bytes() as u64;
         self.bytes += bytes;
         self.gathered_bytes += bytes;
         self.gathered.push((group, burst));
-        if self.gathered_bytes >= BATCH_BYTES {
+        if self.gathered_bytes >= throughput.batch_bytes() {
             self.flush(out);
         }
     }
@@ -52,8 +50,8 @@ impl<Sequel> Departures<Sequel> {
     }
 
     /// As in Nagle's algorithm, a short batch waits while others are under way.
-    pub fn flush_unless_busy(&mut self, out: &mut Outbox) {
-        if self.bytes - self.gathered_bytes < BATCH_BYTES {
+    pub fn flush_unless_busy(&mut self, throughput: &Throughput, out: &mut Outbox) {
+        if self.bytes - self.gathered_bytes < throughput.batch_bytes() {
             self.flush(out);
         }
     }
@@ -98,8 +96,9 @@ mod tests {
     fn a_batch_frees_its_room_at_once_but_its_sequel_waits_for_all_before_it() {
         let (mut departures, mut sealer) = (Departures::new(LinkId(1)), Sealer::new([1; 20]));
         for sequel in 0..3 {
-            let burst = sealer.prepare(&[], vec![0; BATCH_BYTES as usize].into(), 1000);
-            departures.add(Ipv4Addr::LOCALHOST, burst, &mut Outbox::default());
+            let burst =
+                sealer.prepare(&[], vec![0; Throughput::default().batch_bytes() as usize].into(), 1000);
+            departures.add(Ipv4Addr::LOCALHOST, burst, &Throughput::default(), &mut Outbox::default());
             departures.add_sequel(sequel);
         }
         let mut after = |batch| {

@@ -204,7 +204,7 @@ impl MulticastTransport {
             self.share.count_sent(sent_bytes);
             self.throughput.count(now, sent_bytes);
         }
-        self.departures.flush_unless_busy(out);
+        self.departures.flush_unless_busy(&self.throughput, out);
     }
 
     /// Returns the bytes on the wire.
@@ -215,7 +215,7 @@ impl MulticastTransport {
         out: &mut Outbox,
     ) -> u64 {
         let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
-        self.departures.add(group, burst, out);
+        self.departures.add(group, burst, &self.throughput, out);
         self.links.counters.count(purpose, 0, wire_bytes);
         wire_bytes
     }

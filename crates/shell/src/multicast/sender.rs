@@ -18,6 +18,8 @@ use super::{Interface, await_ready};
 const SOURCE_PORTS: usize = 32;
 /// The kernel doubles this. All ports together then queue about 4 MiB, which an interface's queue can take.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// Before a burst waits for room. Otherwise one slow queue of the interface would stop every thread in turn.
+const SOCKETS_TRIED: usize = 4;
 const MAX_BURST_BYTES: usize = 65_507;
 /// Older kernels take no more in one call.
 const MAX_BURST_DATAGRAMS: usize = 64;
@@ -69,7 +71,9 @@ impl MulticastSender {
         datagram_bytes: usize,
         longest_wait: Duration,
     ) -> io::Result<()> {
-        let socket = &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) % self.sockets.len()];
+        let next_socket =
+            || &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) % self.sockets.len()];
+        let (mut socket, mut tries) = (next_socket(), 1);
         while !burst.is_empty() {
             let segments = self.offload.max_gso_segments();
             let (contents, rest) = burst.split_at(
@@ -84,6 +88,9 @@ impl MulticastSender {
             };
             match self.offload.try_send(socket.into(), &transmit) {
                 Ok(()) => burst = rest,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && tries < SOCKETS_TRIED => {
+                    (socket, tries) = (next_socket(), tries + 1);
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     if !await_ready(socket, PollFlags::OUT, longest_wait)? {
                         return Err(io::Error::other("the interface has stopped sending"));

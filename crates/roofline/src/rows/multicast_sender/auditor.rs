@@ -37,7 +37,7 @@ use crate::{bench::Bench, corpus::CorpusReader};
 const RANGE: &str = "239.192.0.0/16";
 const MAX_GROUPS: u32 = 2048;
 const PORT: u16 = 20_000;
-const THREADS: u32 = 8;
+const THREADS: u32 = 12;
 const CHECK_ONE_BLOCK_IN: u32 = 20;
 /// Linux's default for `net.ipv4.igmp_max_memberships`.
 const GROUPS_A_SOCKET: usize = 20;
