@@ -23,8 +23,18 @@ impl Erasure {
         self.is_under_way
     }
 
-    pub fn note_failed_write(&mut self) {
-        self.is_due |= self.is_under_way;
+    /// Until it is over, the worker is ready for no release.
+    pub fn is_pending(&self) -> bool {
+        self.is_due || self.is_under_way
+    }
+
+    pub fn finish_write(&mut self, has_failed: bool) {
+        self.is_due |= mem::take(&mut self.is_under_way) && has_failed;
+    }
+
+    /// The zeros may be among what it has lost.
+    pub fn note_failed_sync(&mut self) {
+        self.is_due |= self.removals > 0;
     }
 }
 

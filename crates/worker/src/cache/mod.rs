@@ -362,7 +362,7 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents)
+        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents) && !self.erasure.is_pending()
     }
 
     fn has_the_slice(&self) -> bool {

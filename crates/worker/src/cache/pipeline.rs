@@ -69,13 +69,17 @@ impl SampleCache {
                 self.backlog.finish_decode(decoded);
                 Ok(())
             }
-            CacheDone::Write(written) => contents.store.finish_write(written).map_err(|error| {
-                contents.lose(&error.lost);
-                self.erasure.note_failed_write();
-                self.reservation.note_failure(&error.source);
-                error.source
-            }),
+            CacheDone::Write(written) => {
+                let outcome = contents.store.finish_write(written);
+                self.erasure.finish_write(outcome.is_err());
+                outcome.map_err(|error| {
+                    contents.lose(&error.lost);
+                    self.reservation.note_failure(&error.source);
+                    error.source
+                })
+            }
             CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| {
+                self.erasure.note_failed_sync();
                 self.reservation.note_failure(&error.source);
                 error.source
             }),
