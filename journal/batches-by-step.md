@@ -35,9 +35,12 @@ Lightning and the Trainer ask for a length once, and would have skipped a valida
 An elastic resume knew used samples by a hash of their keys. A repeated source has a key twice in an epoch, even twice in a step. With readers the fingerprint is
 the step and the reader, which also needs no key, and so waits for no round.
 
+A stream first counted positions in the slice. A dropped sample leaves the slice of an epoch that is resumed, so every later position would have meant another sample.
+It now counts cells, holes too. A plain loader under `"uneven"` cannot, so its state names the number of holes, and is refused if that has changed.
+
 ## The judges
 
-A seed plus 100 billion is that job with readers, and with enough rows for stored XORs. Twice that adds weighted sources, and thrice rounds. So every kind of fault meets them,
+A seed plus 100 billion is that job with readers, and with enough rows for stored XORs. Twice that adds weighted sources, thrice rounds, and four times drops and additions. So every kind of fault meets them,
 and no earlier seed changed. One new fault restarts a worker with XORs that have wrong bytes and right hashes. The first sweeps found:
 
 | seed | cause |
@@ -45,5 +48,6 @@ and no earlier seed changed. One new fault restarts a worker with XORs that have
 | 102000000315 | senders cut an early start's segments with the holes counted, and workers without. Samples that were still to come were fetched |
 | 202000000039 | under `peers` a repeated sample goes to several workers, but was paced and counted once, so senders exceeded the cap |
 | 200000000133 | recovery let a stale record, whose erasure a failed sync had lost, keep the bytes of another sample's latest copy. Any scheme could meet this |
+| 400000000030 | a worker said that it was ready before it had overwritten dropped samples, so the release that promises them gone could come first |
 
 The judge was wrong about one thing. It counted a repeated sample once towards the budget, and failed a third of the mixtures. A slice, as a unit of disk, counts each use.

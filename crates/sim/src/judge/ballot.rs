@@ -253,7 +253,8 @@ impl BallotWatch {
         records: &Records,
     ) -> Result<Basis, String> {
         let (master, members) = (self.master, &proposal.payload.roster.members);
-        let Some(base) = base.filter(|base| base.payload.roster.launch == proposal.payload.roster.launch)
+        let Some(base) =
+            base.filter(|base| base.payload.roster.launch.id == proposal.payload.roster.launch.id)
         else {
             ensure!(
                 self.may_found || self.setting.changes.iter().any(|it| it.is_forced),
@@ -300,7 +301,7 @@ impl BallotWatch {
 
     fn check_members(&self, base: Option<&JobRecord>, proposal: &JobRecord) -> Verdict {
         let (master, roster) = (self.master, &proposal.payload.roster);
-        let Some(base) = base.filter(|base| base.payload.roster.launch == roster.launch) else {
+        let Some(base) = base.filter(|base| base.payload.roster.launch.id == roster.launch.id) else {
             ensure!(
                 roster.launch.id == self.launch.unwrap_or_default()
                     && base.is_none_or(|base| base.payload.roster.launch.id < roster.launch.id)
