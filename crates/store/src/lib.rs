@@ -58,5 +58,5 @@ pub use repack::Repack;
 pub use reshuffle_plan::Label;
 pub use resize::IndexGrowth;
 pub use space::Extents;
-pub use store::{Origin, Recovery, Store, Verdict};
+pub use store::{Origin, PREFETCHED, Recovery, Store, Verdict};
 pub use verified::Verified;

@@ -28,8 +28,8 @@ use crate::{
     writeback::Writeback,
 };
 
-/// How many rows a core's cache surely holds.
-const PREFETCHED: usize = 512;
+/// How many samples to [prefetch](Store::prefetch) at once. A core's cache surely holds their rows.
+pub const PREFETCHED: usize = 512;
 
 /// A durable sample survives any crash until it is removed. A removed one may come back after a crash.
 #[derive(Debug)]
@@ -119,6 +119,21 @@ impl Store {
     /// Makes the next questions about these samples quick.
     pub fn prefetch(&self, samples: &[RecordId]) {
         self.held.prefetch(samples);
+    }
+
+    /// The same items, whose samples are prefetched a few hundred at a time.
+    pub fn prefetching<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        sample_of: impl Fn(&T) -> RecordId,
+    ) -> impl Iterator<Item = T> {
+        let mut items = items.into_iter();
+        let next_chunk = move || {
+            let chunk = Vec::from_iter(items.by_ref().take(PREFETCHED));
+            self.prefetch(&Vec::from_iter(chunk.iter().map(&sample_of)));
+            (!chunk.is_empty()).then_some(chunk)
+        };
+        std::iter::from_fn(next_chunk).flatten()
     }
 
     /// Where it begins in the data file.
@@ -258,9 +273,7 @@ impl Store {
     pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
         for (number, &sample) in samples.iter().enumerate() {
-            if number % PREFETCHED == 1 {
-                self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
-            }
+            self.prefetch_from(number, samples);
             if let Some(held) = self.held.remove(sample) {
                 slots.push(held.slot);
                 freed.extend(held.extents);
@@ -393,16 +406,27 @@ impl Store {
     }
 
     fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(RecordId, Verdict<T>)> {
-        let verdict = |(held, found): (Held, Finding<T>)| match found {
-            _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
-            Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
-            Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
-            Ok(None) => {
-                self.remove_all(&[held.sample]);
-                (held.sample, Verdict::Damaged)
+        let samples = Vec::from_iter(found.iter().map(|(held, _)| held.sample));
+        let verdict = |(number, (held, found)): (usize, (Held, Finding<T>))| {
+            self.prefetch_from(number, &samples);
+            match found {
+                _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
+                Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
+                Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
+                Ok(None) => {
+                    self.remove_all(&[held.sample]);
+                    (held.sample, Verdict::Damaged)
+                }
             }
         };
-        found.into_iter().map(verdict).collect()
+        found.into_iter().enumerate().map(verdict).collect()
+    }
+
+    /// For a loop over `samples` that has come to this one.
+    fn prefetch_from(&self, number: usize, samples: &[RecordId]) {
+        if number % PREFETCHED == 1 {
+            self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
+        }
     }
 
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {

@@ -500,7 +500,11 @@ impl EpochState {
         if !is_filling || has_rounds || self.newcomers.is_empty() {
             self.newcomers = plan.newcomers;
         }
-        let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
+        let mut outgoing_bytes = cache
+            .store()
+            .prefetching(released.iter().copied(), |&sample| sample.into())
+            .map(least_size)
+            .fold(0, u64::saturating_add);
         if has_rounds {
             outgoing_bytes = 0;
         } else if !is_filling {

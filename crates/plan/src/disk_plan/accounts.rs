@@ -63,13 +63,16 @@ impl DiskPlan {
     /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
     /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
     pub fn new(
-        share: Share,
+        mut share: Share,
         sizes: &SizeProfile,
         budget: Budget,
         held: impl IntoIterator<Item = (RecordId, u64)>,
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
+        // In ascending order, each pass below sweeps the entries once.
+        share.holdings.sort_by_key(|holding| holding.record);
+        share.owed.sort_unstable();
         let held: Vec<_> = held.into_iter().collect();
         let placed =
             share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));

@@ -31,6 +31,7 @@ impl<T> RecordMap<T> {
         let mut starts = vec![0; (last >> shift) as usize + 2];
         samples.iter().for_each(|record| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
+        samples.shrink_to_fit();
         let rows = samples.into_iter().map(|record| (record, value(record))).collect();
         Self { rows, starts, shift, latecomers: BTreeMap::new() }
     }

@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::RecordId;
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{message::Malformed, pool::Pool};
 
 use super::contents::Contents;
@@ -133,7 +134,11 @@ impl Backlog {
         self.decoded.front()
     }
 
-    pub fn take_decoded(&mut self) -> Option<DecodedBlock> {
+    pub fn take_decoded(&mut self, contents: &Contents) -> Option<DecodedBlock> {
+        if self.taken.is_multiple_of(PREFETCHED as u64) {
+            let pieces = self.decoded.iter().take(PREFETCHED).flat_map(|block| &block.pieces);
+            contents.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
+        }
         let block = self.decoded.pop_front()?;
         self.bytes -= block.memory_bytes;
         self.taken += 1;

@@ -204,6 +204,7 @@ impl Checks {
 
     fn next_batch(&mut self, now: Time, contents: &Contents) -> Option<(Vec<RecordId>, Running)> {
         let store = &contents.store;
+        store.prefetch(&Vec::from_iter(self.side_information.iter().copied().take(BATCH_SAMPLES)));
         let unverified = iter::from_fn(|| self.side_information.pop_front())
             .filter(|&sample| store.is_written(sample) && store.verified_in(sample).is_none());
         if let Some((batch, _)) = take_batch(unverified, BATCH_BYTES, store) {
@@ -256,7 +257,9 @@ impl Checks {
             Priority::Background { number } => self.running.remove(&number),
         };
         let mut read_error = None;
-        for (sample, verdict) in contents.store.finish_check(checked) {
+        let verdicts = contents.store.finish_check(checked);
+        contents.plan.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
+        for (sample, verdict) in verdicts {
             let since = self.unreadable_since.remove(&sample).unwrap_or(now);
             if let Verdict::Unreadable(error) = &verdict {
                 self.unreadable_since.insert(sample, since);

@@ -25,9 +25,9 @@ pub struct Contents {
 impl Contents {
     /// Keeps all that the store holds, until there is a plan.
     pub fn new(store: Store, sizes: SizeProfile) -> Self {
-        let all = store.samples().map(|(record, _)| record).collect();
-        let plan =
-            DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), store.samples(), [], 0);
+        let held = Vec::from_iter(store.samples());
+        let all = held.iter().map(|&(record, _)| record).collect();
+        let plan = DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), held, [], 0);
         Self {
             damaged_samples: store.recovery().dropped as u64,
             store,

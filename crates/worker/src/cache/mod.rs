@@ -143,7 +143,10 @@ impl SampleCache {
         let missing_bytes = match new.readable {
             _ if new.is_filling || new.share.has_rounds => 0,
             Readable::NewSlice(slice) => {
-                let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
+                let missing = contents
+                    .store
+                    .prefetching(slice, |&&sample| sample.into())
+                    .filter(|&&sample| contents.store.size_of(sample).is_none());
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
@@ -383,10 +386,11 @@ impl SampleCache {
     pub fn verified_until(&self) -> u32 {
         let store = self.store();
         let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
-        let first = self
-            .plan()
-            .side_information()
-            .take_while(|_| store.has_unverified())
+        let first = store
+            .prefetching(
+                self.plan().side_information().take_while(|_| store.has_unverified()),
+                |&(_, sample)| sample,
+            )
             .find(|&(_, sample)| is_unverified(sample));
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }

@@ -164,7 +164,7 @@ impl SampleCache {
                     self.syncs.free_early(contents);
                 }
             }
-            let block = self.backlog.take_decoded().expect("it was just seen");
+            let block = self.backlog.take_decoded(contents).expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.trust.round()) {

@@ -236,7 +236,8 @@ impl Listing {
         pool: &mut dyn DiskPool,
     ) -> bool {
         let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
-        for at in among {
+        let samples = self.samples.clone();
+        for at in cache.store().prefetching(among, |&at| samples[at].into()) {
             let (sample, state) = (self.samples[at], self.states[at]);
             let is_final = state == EntryState::Readable || (state == EntryState::Named && self.is_full());
             if is_final || self.is_being_read[at] || !is_servable(sample, cache) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_plan::RecordId;
-use reshuffle_store::{Round, Store};
+use reshuffle_store::{PREFETCHED, Round, Store};
 
 use super::rounds::EXPIRED;
 
@@ -32,7 +32,8 @@ impl CheckQueue {
     /// Goes on with the samples that the queue was made of. `round_for` is told when each was last hashed, and says
     /// under which round to file it, if at all.
     pub fn file_more(&mut self, store: &Store, round_for: impl Fn(Option<Round>) -> Option<Round>) {
-        for sample in self.unfiled.split_off(self.unfiled.len().saturating_sub(FILED_A_TURN)) {
+        let samples = self.unfiled.split_off(self.unfiled.len().saturating_sub(FILED_A_TURN));
+        for sample in store.prefetching(samples, |&sample| sample) {
             if let Some(round) = round_for(store.verified_in(sample))
                 && let Some(offset) = store.offset_of(sample)
             {
@@ -64,6 +65,10 @@ impl CheckQueue {
         while !self.has_unfiled() {
             let mut first = self.filed.first_entry().filter(|first| first.key().0 < round)?;
             let sample = *first.get().last()?;
+            if let Some(next) = first.get().chunks(PREFETCHED).last().filter(|next| next.len() == PREFETCHED)
+            {
+                store.prefetch(next);
+            }
             let offset = store.offset_of(sample);
             if offset.is_some() && !store.is_written(sample) {
                 break;
