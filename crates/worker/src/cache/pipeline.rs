@@ -69,13 +69,17 @@ impl SampleCache {
                 self.backlog.finish_decode(decoded);
                 Ok(())
             }
-            CacheDone::Write(written) => contents.store.finish_write(written).map_err(|error| {
-                contents.lose(&error.lost);
-                self.erasure.note_failed_write();
-                self.reservation.note_failure(&error.source);
-                error.source
-            }),
+            CacheDone::Write(written) => {
+                let outcome = contents.store.finish_write(written);
+                self.erasure.finish_write(outcome.is_err());
+                outcome.map_err(|error| {
+                    contents.lose(&error.lost);
+                    self.reservation.note_failure(&error.source);
+                    error.source
+                })
+            }
             CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| {
+                self.erasure.note_failed_sync();
                 self.reservation.note_failure(&error.source);
                 error.source
             }),
@@ -164,7 +168,7 @@ impl SampleCache {
                     self.syncs.free_early(contents);
                 }
             }
-            let block = self.backlog.take_decoded().expect("it was just seen");
+            let block = self.backlog.take_decoded(contents).expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.trust.round()) {
