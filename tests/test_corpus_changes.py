@@ -6,7 +6,8 @@ import shutil
 
 import pytest
 
-from cluster import Cluster, wait_until, write_corpus
+from cluster import Cluster, in_parallel, wait_until, write_corpus
+from grid_runs import read as read_in_order
 from recipes import TRANSPORTS, over, read, refusal
 
 pytestmark = pytest.mark.usefixtures("folder")
@@ -75,6 +76,49 @@ def test_dropped_samples_leave_every_epoch_and_every_disk(tmp_path, folder, tran
         assert read(job, 0) == sorted(corpus.items())
     with Cluster(folder, tmp_path / "run", 4, *flags) as job:
         assert read(job, 9) == sorted(corpus.items())
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_an_epoch_in_rounds_keeps_its_samples_while_the_corpus_changes(up, tmp_path, folder, transport):
+    old, new = (under(name, write_corpus(folder / name, count)) for name, count in [("a", 480), ("b", 50)])
+    kept = dict(list(old.items())[40:])
+    (tmp_path / "keys").write_text("\n".join(old.keys() - kept.keys()))
+    job = up(4, "--source", f"a={folder}/a", "--readers", 4, "--rounds", 4, "--spare", 1, *over(transport))
+
+    def read_all(parts):
+        return sorted(pair for pairs in in_parallel(read_in_order, parts.values()) for pair in pairs)
+
+    begun = job.epoch(0)
+    assert change(job, "drop", "--keys", tmp_path / "keys") == change(job, "add", f"b={folder}/b") == 1
+    assert read_all(begun) == sorted(old.items())
+    assert read_all(job.epoch(1)) == read_all(job.epoch(2)) == sorted((kept | new).items())
+    assert not holders(job.run, list(old.values())[:40])
+
+
+def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
+    from reshuffle.torch import Dataset, EpochLoader
+    from torch.utils.data import DataLoader
+
+    old, new = (under(name, write_corpus(folder / name, count)) for name, count in [("a", 96), ("b", 16)])
+    job = up(1, "--source", f"a={folder}/a", "--readers", 4)
+
+    def open_loader():
+        dataset = Dataset(job.socket("w0"), tail="uneven", transform=lambda key, _: key)
+        return EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch=8)))
+
+    loader, batches = open_loader(), []
+    for count, batch in enumerate(loader, 1):
+        batches.append(list(batch))
+        loader.commit(count)
+        if count == 5:
+            state = loader.state_dict()
+    gone = [batches[1][0], batches[8][0]]
+    (tmp_path / "keys").write_text("\n".join(gone))
+    assert change(job, "drop", "--keys", tmp_path / "keys") == change(job, "add", f"b={folder}/b") == 1
+    assert set(job.epoch(1)["w0"].keys) == (old | new).keys() - gone
+    resumed = open_loader()
+    resumed.load_state_dict(state)
+    assert list(map(list, resumed)) == [[key for key in batch if key not in gone] for batch in batches[5:]]
 
 
 def test_a_dropped_row_leaves_the_staging_folder(up, tmp_path, folder):

@@ -34,6 +34,12 @@ impl Master {
         if led_in != Some(record.number.term) && record.number.term > Term(1) {
             self.director.note(now, format!("a master took over in term {}", record.number.term));
         }
+        let orders = record.payload.spec.grid.as_ref().zip(self.config.expected.order);
+        if led_in.is_none() && orders.is_some_and(|(grid, own)| grid.order_key() != own) {
+            let line = "this master's --order-seed and --epoch-offset are ignored, as the job runs with others; to \
+                        begin a second job, stop every worker first";
+            self.director.note(now, line.into());
+        }
         let by = match purpose {
             Purpose::Launch => "a launch",
             Purpose::Request(_) => "an operator",

@@ -94,7 +94,7 @@ pub fn measure(
         check::epoch(&job.spec(&manifest), &manifest, whole, epoch, &slices)?;
     }
     let status = cluster.status().context("the master does not answer")?;
-    let slice_bytes = manifest.sizes().bytes().max(1) as f64 / sockets.len() as f64;
+    let slice_bytes = job.spec(&manifest).epoch_bytes().max(1) as f64 / sockets.len() as f64;
     let steady = Steady::of(&status.epochs);
     let bytes_time = |(steady, rate): (&Steady, u64)| steady.median_link_bytes as f64 * 8.0 / rate as f64;
     Ok(Outcome {

@@ -58,7 +58,8 @@ impl Bands<'_> {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
         } else {
             let ticks = Vec::from_iter(stretches.iter().filter(|it| it.rows.start == 0));
-            let unkept = |it: &Stretch| if it.tick == 0 { 0.0 } else { 1.0 - kept(it) };
+            // A full disk first gives up the records that would wait longest, which free the most for each delivery lost.
+            let unkept = |it: &Stretch| if it.tick == 0 { 0.0 } else { (1.0 - kept(it)).powi(2) };
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }

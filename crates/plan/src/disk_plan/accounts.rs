@@ -44,8 +44,6 @@ pub struct DiskPlan {
     pub(super) exchange_bytes: u64,
     /// For samples that are owed to several workers: how many receipts are to come before the last.
     pub(super) earlier_receipts: FxHashMap<RecordId, usize>,
-    /// How much of those is held.
-    pub(super) exchanging_bytes: u64,
     /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
     pub(super) lasting_kept_bytes: u64,
     /// See [`Self::keep_room_for_trainers`].
@@ -129,7 +127,6 @@ impl DiskPlan {
             capacity_bytes: u64::MAX,
             exchange_bytes: 0,
             earlier_receipts: FxHashMap::default(),
-            exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
             lasting_kept_bytes: 0,
             kept_room_bytes: 0,
             outgoing_bytes: outgoing_bytes.max(totals.pinned_bytes()),

@@ -114,6 +114,6 @@ impl Entry {
 
     /// It takes room that it would give up for nothing.
     pub fn is_idle(&self) -> bool {
-        self.held && matches!(self.worth(), Place::HandedOver | Place::Keepsake)
+        self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake)
     }
 }

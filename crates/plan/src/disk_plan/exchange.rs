@@ -35,7 +35,8 @@ impl DiskPlan {
     /// for receipts.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
         self.lasting_kept_bytes == 0
-            || (self.exchanging_bytes + self.lasting_kept_bytes).saturating_add(bytes) <= self.budget_bytes()
+            || (self.totals.exchanging_bytes() + self.lasting_kept_bytes).saturating_add(bytes)
+                <= self.budget_bytes()
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until

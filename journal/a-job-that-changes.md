@@ -1,0 +1,28 @@
+# A job whose corpus or order changes
+
+## The problem
+
+A job's settings never changed: every node compared them whole, and its disk was tied to their hash. Mixtures, growth, removal and a second job each need something to differ under the same disks.
+
+## Mixtures
+
+A list of manifests would have touched every place that keeps, copies, pins or remakes one. So **a mixture's manifest is one file: its sources' manifests end to end,** with a summary. Launches and `--manifest` needed no change.
+Keys get their prefix as they are read. That nearly gave trainers compressed rows, since the mark of a compressed sample is a hash of its key. Trainers now also try the key without its first folder.
+
+## Changes are ballots on the settings
+
+Additions, removals and the order are in the settings, but not in the job's id. A change raises the roster's version, so every node begins its goal again as after a change of members.
+
+- **A removal counts from a release's serial, not from an epoch.** An epoch's number would bring the samples back after a resume into an earlier one. With serials, trainers keep the slice that they hold, also while its rounds still arrive.
+- **A worker overwrites all its free room once.** It cannot find the old copies, which were freed epochs ago, nor tell from an XOR's id whom it contains. That costs one write of the free room for each removal and restart.
+- **An addition that is overruled frees its ids for the next.** A worker from the lost history would then hold sound samples under wrong ids. It notes, in the same save as the record, that it has seen additions vanish, and from then on drops added samples whenever the additions change or it restarts.
+- Two caches were keyed by the membership alone, and plain streams went by ranges of ids. Until those knew of changes, the epoch of an addition cost 0.9 passes in place of under 0.35, and a stream waited for ever for a dropped sample.
+
+## A second job
+
+**Nodes count the layout's epochs, and the offset is applied at the trainers' socket.** A second job's epoch 0 is then simply the next epoch, which has often been prefetched. With the offset inside the planner, the last release would have had to be epoch -1.
+
+A master's flags change the order only if no worker has run since the last record. Otherwise a standby with old flags could reorder a running job.
+
+Between peers, a new seed is a new job with a new record. The launcher gives the store the new id, and leaves the old settings and last release with the worker. The first epoch is then an exchange from those owners: under 0.02 passes of payload, where it was 1.0.
+Machines that come in another order get other names, and fetch from the senders.
