@@ -314,7 +314,8 @@ impl DiskPlan {
         let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
         let before = std::mem::replace(entry, Entry { size, ..*entry });
         self.totals.replace(&before, entry);
-        if entry.pinned {
+        // With rounds the budget does not follow what trainers ask for, or it would grow to their whole slice.
+        if entry.pinned && !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(self.totals.pinned_bytes());
         }
     }
