@@ -11,7 +11,6 @@ pub(super) struct Totals {
     pinned_samples: u32,
     outgoing_samples: u32,
     incoming_bytes: u64,
-    exchanging_bytes: u64,
     slice_samples: u32,
     slice_missing: u32,
     validation_bytes: u64,
@@ -63,11 +62,6 @@ impl Totals {
         self.incoming_bytes
     }
 
-    /// See [`Entry::exchanging_bytes`].
-    pub fn exchanging_bytes(&self) -> u64 {
-        self.exchanging_bytes
-    }
-
     pub fn slice_samples(&self) -> u32 {
         self.slice_samples
     }
@@ -99,7 +93,6 @@ impl Totals {
         bytes(&mut self.pinned_bytes, entry.pinned);
         samples(&mut self.pinned_samples, entry.pinned);
         samples(&mut self.outgoing_samples, entry.is_outgoing());
-        bytes(&mut self.exchanging_bytes, entry.exchanging_bytes() > 0);
         bytes(&mut self.incoming_bytes, is_in_slice);
         samples(&mut self.slice_samples, is_in_slice);
         samples(&mut self.slice_missing, is_in_slice && !entry.held);
