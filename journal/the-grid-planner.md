@@ -20,6 +20,8 @@ of that had to be in its first version.
 - **A cut lot holds back the unread part of one band,** where two whole bands would be safe in the worst case. At 312 rows in 8 rounds that is 2% of the disk in place of 8% (derived). Runs in 8 rounds fetched nothing, and one at weight 0.3 and sigma 1 fetched 0.1% of its bytes.
 - **Lots take turns by Sainte-Laguë's method,** from a table of 8 bytes a step that a job of one lot does without. A tree of Bresenham lines needs no table, but its error grows with the number of lots. We did not build it.
 
+A slice of 2 million out of 2 billion takes 1.3 CPU seconds from nothing, at any epoch, and 0.05 s of that goes on choosing shapes. Threads share it.
+
 ## The forecast
 
 `plan` adds up bands, and meters a systematic sample of 4,096 braids an epoch with the code that meters `ring`'s blocks. A debug build on a busy machine took 3 to 6 s for jobs of 18 million to 16 billion samples, the comparison with `ring` included.
@@ -33,9 +35,12 @@ Forecast over the mean link bytes of epochs 5 to 10 of `bench`, for 16 workers, 
 | spare 0.5 | 1.018 |
 | 8 rounds, at spares 2 and 0.25 | 0.999; 1.000 |
 | weight 0.3 at sigma 1; three sources at 0.3, 1 and 2.5 | 0.991; 1.004 |
-@PEERS@
+| between peers: 8 rounds at spare 0.25; weight 0.3 | 1.015; 0.983 |
 
-@DISK@
+Two of its rules are fitted to these runs, and so are not confirmed by them.
+
+- Between peers we first left room for two unread rounds, and were 18% high. Trainers that take no time hold one, and an eighth of another is in transit.
+- On disks below the layout we first sent plain the same share as did not fit, and were 86% high at 2.5 slices. With the square of that share, disks of 2.5, 2 and 1.25 slices give 1.00, 1.08 and 1.32.
 
 ## Multicast groups
 

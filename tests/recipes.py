@@ -8,12 +8,15 @@ from cluster import PATIENCE_S, free_port, in_parallel
 
 TRANSPORTS = ["relay", "multicast", "peers"]
 
-# Prints the keys of each epoch that is named.
+# Prints the keys of each epoch that is named. Any other argument is a command for `reshuffle`.
 TRAINER = """
-import json, sys, reshuffle
+import json, subprocess, sys, reshuffle
 worker = reshuffle.connect()
 epochs = []
 for epoch in sys.argv[1:]:
+    if not epoch.isdigit():
+        subprocess.run(["reshuffle", *epoch.split()], check=True, stdout=sys.stderr)
+        continue
     part = worker.epoch(int(epoch))
     epochs.append(list(part.keys))
     for position in range(len(part)):

@@ -8,7 +8,7 @@ import pytest
 
 from cluster import Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
-from recipes import TRANSPORTS, over, read, refusal
+from recipes import TRANSPORTS, launch, over, read, refusal
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -93,6 +93,18 @@ def test_an_epoch_in_rounds_keeps_its_samples_while_the_corpus_changes(up, tmp_p
     assert read_all(begun) == sorted(old.items())
     assert read_all(job.epoch(1)) == read_all(job.epoch(2)) == sorted((kept | new).items())
     assert not holders(job.run, list(old.values())[:40])
+
+
+def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
+    keys = set(under("a", write_corpus(folder / "a", 60))) - {"a/class0/0.bin"}
+    keys |= set(under("b", write_corpus(folder / "b", 9)))
+    (tmp_path / "keys").write_text("a/class0/0.bin")
+    flags, corpus = ["--source", f"a={folder}/a", "--readers", 4], f"corpus {tmp_path}/m0"
+    changes = [f"{corpus} drop --keys {tmp_path}/keys", f"{corpus} add b={folder}/b"]
+    launch(tmp_path, [0, *changes, 1], *flags, machines=2)
+    (folder / "a/class0/0.bin").unlink()
+    [one], [other] = launch(tmp_path, [2], *flags, machines=2)[0]
+    assert sorted(one + other) == sorted(keys)
 
 
 def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):

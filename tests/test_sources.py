@@ -74,6 +74,29 @@ def test_flags_that_do_not_go_together_are_refused_before_anything_is_written(tm
     assert not (tmp_path / "run").exists()
 
 
+def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, folder):
+    from reshuffle.torch import Dataset
+
+    held_out = {}
+    for name, count in [("a", 14), ("b", 21)]:
+        write_corpus(folder / name / "train", 2 * count)
+        held_out |= {f"{name}/val/{key}": it for key, it in write_corpus(folder / name / "val", count).items()}
+    job = up(1, "--source", f"a={folder}/a", "--source", f"b={folder}/b", "--validation", "val", "--readers", 2)
+    assert len(read(job, 0)) == 70
+    part = job.connect("w0").validation()
+    assert dict(zip(part.keys, part, strict=True)) == held_out
+    assert list(Dataset(job.socket("w0"), tail="pad").classes) == [f"class{number}" for number in range(7)]
+
+
+def test_the_error_for_a_small_disk_names_flags_that_fit():
+    job = ["--workers", 2, "--samples", 2000, "--sample-size", 2000, "--disk", 700_000]
+    for verb, *flags in [["plan"], ["bench", "--epochs", 2]]:
+        advice = refusal(verb, *job, *flags).partition("begin a job with")[2].split()
+        assert "--rounds" in advice
+        done = command(verb, *job, *flags, *advice)
+        assert done.returncode == 0, done.stderr
+
+
 def test_no_member_is_added_beyond_the_readers(up):
     job = up(2, "--readers", "2")
     assert "--readers 2 is fewer than 3 workers" in refusal("members", job.run, "add", "w2")

@@ -7,7 +7,7 @@ use reshuffle_plan::grid::{Band, Grid};
 use crate::{figures::DiskTooSmall, job::Job, network::Transport};
 
 /// Between peers, so much of a round is on its way, and on two disks.
-const IN_TRANSIT: f64 = 0.1;
+const IN_TRANSIT: f64 = 0.125;
 
 pub(super) struct Room {
     /// For each source, the share that fits of what should stay on the disks between two uses.
@@ -34,11 +34,11 @@ impl Room {
         let mut room =
             Self { kept: vec![1.0; sources.len()], greatest_share, budget_bytes, layout_bytes: None };
         if let Transport::Peers = job.transport {
-            let mut left = budget_bytes - (settings.unread_slices() + IN_TRANSIT / rounds) * epoch_bytes;
+            let mut left = budget_bytes - (1.0 + IN_TRANSIT) / rounds * epoch_bytes;
             let mut by_weight = Vec::from_iter(sources.into_iter().zip(&mut room.kept));
             by_weight.sort_by_key(|((source, _), _)| Reverse(source.weight));
             for ((source, ids), kept) in by_weight {
-                let resting = 1.0 - source.weight.as_f64() * settings.unread_slices();
+                let resting = 1.0 - source.weight.as_f64() / rounds;
                 let resting_bytes = resting * job.spec.sizes.estimate_range(ids) as f64;
                 if resting_bytes > 0.0 {
                     *kept = (left / resting_bytes).clamp(0.0, 1.0);
