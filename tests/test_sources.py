@@ -75,8 +75,6 @@ def test_flags_that_do_not_go_together_are_refused_before_anything_is_written(tm
 
 
 def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, folder):
-    from reshuffle.torch import Dataset
-
     held_out = {}
     for name, count in [("a", 14), ("b", 21)]:
         write_corpus(folder / name / "train", 2 * count)
@@ -85,7 +83,7 @@ def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, f
     assert len(read(job, 0)) == 70
     part = job.connect("w0").validation()
     assert dict(zip(part.keys, part, strict=True)) == held_out
-    assert list(Dataset(job.socket("w0"), tail="pad").classes) == [f"class{number}" for number in range(7)]
+    assert job.connect("w0").job().classes == [f"class{number}" for number in range(7)]
 
 
 def test_the_error_for_a_small_disk_names_flags_that_fit():
