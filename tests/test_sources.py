@@ -78,8 +78,12 @@ def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, f
     held_out = {}
     for name, count in [("a", 14), ("b", 21)]:
         write_corpus(folder / name / "train", 2 * count)
-        held_out |= {f"{name}/val/{key}": it for key, it in write_corpus(folder / name / "val", count).items()}
-    job = up(1, "--source", f"a={folder}/a", "--source", f"b={folder}/b", "--validation", "val", "--readers", 2)
+        held_out |= {
+            f"{name}/val/{key}": it for key, it in write_corpus(folder / name / "val", count).items()
+        }
+    job = up(
+        1, "--source", f"a={folder}/a", "--source", f"b={folder}/b", "--validation", "val", "--readers", 2
+    )
     assert len(read(job, 0)) == 70
     part = job.connect("w0").validation()
     assert dict(zip(part.keys, part, strict=True)) == held_out
