@@ -108,8 +108,9 @@ def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
 
 
 def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
-    from reshuffle.torch import Dataset, EpochLoader
     from torch.utils.data import DataLoader
+
+    from reshuffle.torch import Dataset, EpochLoader
 
     old, new = (under(name, write_corpus(folder / name, count)) for name, count in [("a", 96), ("b", 16)])
     job = up(1, "--source", f"a={folder}/a", "--readers", 4)
