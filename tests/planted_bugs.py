@@ -92,7 +92,7 @@ BUGS = {
     "take the validation part out of the spare": [
         (
             "plan/src/disk_plan/validation.rs",
-            "slice_bytes.saturating_add(self.validation.bytes)",
+            "slice_bytes.saturating_add(self.totals.validation_bytes())",
             "slice_bytes",
         ),
     ],
