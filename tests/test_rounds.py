@@ -30,6 +30,15 @@ def test_a_rank_that_runs_ahead_of_a_full_disk_gets_its_samples(up, corpus):
     train(cluster, corpus, range(4, 5))
 
 
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
+    cluster = up(2, *SMALL_DISKS, "--transport", transport)
+    parts = cluster.epoch(0).values()
+    listed = [list(zip(part.keys, part.sizes, strict=True)) for part in parts]
+    assert listed == [[(key, len(it)) for key, it in samples] for samples in in_parallel(read, parts)]
+    assert passes(cluster, corpus, range(1))[0] < 1.08
+
+
 def test_trainers_that_never_discard_are_told_to(up, corpus):
     part = up(4, *SMALL_DISKS).epoch(0)["w0"]
     with pytest.raises(Refused, match="never discarded"):

@@ -118,12 +118,12 @@ impl Slice {
 
     /// The sample's key. After an early start it waits for the sample, which brings it.
     pub fn key(&self, position: usize, on_wait: OnWait) -> Result<&[u8], ClientError> {
-        Ok(self.entry(position, on_wait)?.key)
+        Ok(self.named(position, on_wait)?.key)
     }
 
     /// The BLAKE3 hash of the sample as it is stored. It waits as [`Slice::key`] does.
     pub fn hash(&self, position: usize, on_wait: OnWait) -> Result<&[u8; 32], ClientError> {
-        Ok(self.entry(position, on_wait)?.hash)
+        Ok(self.named(position, on_wait)?.hash)
     }
 
     /// The sample's bytes, verified, and decompressed if they were stored compressed.
@@ -142,7 +142,7 @@ impl Slice {
     /// The length of what [`Slice::read`] gives. It waits as [`Slice::key`] does. The sample is read only if it may be
     /// compressed and its worker has no note of its length, as when version 0.2.0 stored it.
     pub fn original_size(&self, position: usize, on_wait: OnWait) -> Result<usize, ClientError> {
-        let ListEntry { key, original_size, .. } = self.entry(position, on_wait)?;
+        let ListEntry { key, original_size, .. } = self.named(position, on_wait)?;
         if let Some(size) = original_size {
             return Ok(size as usize);
         }
@@ -263,14 +263,26 @@ impl Slice {
 
     /// Waits for the sample if it is not in the list yet.
     fn entry(&self, position: usize, on_wait: OnWait) -> Result<ListEntry<'_>, ClientError> {
+        self.entry_by(Request::Await { lease: self.lease(), position: position as u32 }, position, on_wait)
+    }
+
+    /// As [`Self::entry`], for a sample that may never be read.
+    fn named(&self, position: usize, on_wait: OnWait) -> Result<ListEntry<'_>, ClientError> {
+        self.entry_by(Request::Name { lease: self.lease(), position: position as u32 }, position, on_wait)
+    }
+
+    fn entry_by(
+        &self,
+        request: Request,
+        position: usize,
+        on_wait: OnWait,
+    ) -> Result<ListEntry<'_>, ClientError> {
         if let Some(entry) = self.listed(position)? {
             return Ok(entry);
         }
         let goal = format!("sample {position} of epoch {}", self.epoch());
         let mut exchange = Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait);
-        let request = self
-            .in_validation(position)
-            .unwrap_or(Request::Await { lease: self.lease(), position: position as u32 });
+        let request = self.in_validation(position).unwrap_or(request);
         let (Response::Listed(entry) | Response::Located(entry)) = exchange.ask(&request)? else {
             return Err(exchange.protocol_error());
         };

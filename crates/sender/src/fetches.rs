@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{SampleId, SizeProfile};
+use reshuffle_plan::{MAX_GROUP_SAMPLES, SampleId, SizeProfile};
 use reshuffle_wire::relay::{Address, FetchList, Receivers};
 use smallvec::smallvec;
 
@@ -50,14 +50,17 @@ impl Fetch {
     }
 
     fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
-        let Self { id, from, wanted: FetchList { samples, span, is_urgent } } = self;
-        let plain = |sample| Item {
-            samples: smallvec![sample],
-            packets: smallvec![1],
+        let (packets, together) =
+            if self.wanted.is_for_labels() { (smallvec![], MAX_GROUP_SAMPLES) } else { (smallvec![1], 1) };
+        let Self { id, from, wanted: FetchList { mut samples, span, is_urgent } } = self;
+        let item = |samples: &[SampleId]| Item {
+            samples: samples.into(),
+            packets: packets.clone(),
             to: Receivers::These(smallvec![from]),
             span: span.clone(),
         };
-        let items = samples.into_iter().filter(|&it| can_send(it)).map(plain).collect();
+        samples.retain(|&sample| can_send(sample));
+        let items = samples.chunks(together).map(item).collect();
         Batch::new(BatchKind::Fetch { id, is_urgent }, items)
     }
 }

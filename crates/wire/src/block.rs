@@ -3,7 +3,7 @@
 //! Most groups fit in one block. Huge samples are cut into stripes at the same offsets, and each stripe
 //! decodes by itself, so nobody ever holds more than a block in memory. A block names no epoch and no
 //! sender's intent: whoever wants one of its samples may take it, whenever it arrives. A braid's block also names
-//! samples that are in none of its packets, for receivers that make them with stored XORs.
+//! samples that are in none of its packets, for receivers that make them with stored XORs. A block may even be labels alone.
 //!
 //! ```text
 //! form + samples - 1, u8 | for each sample: id, size, hash, key | if listed: count, packets, stripe | payload
@@ -170,7 +170,7 @@ impl Header {
     /// How many blocks the group takes.
     pub fn stripes(&self) -> u32 {
         let most_bytes =
-            MAX_PAYLOAD_BYTES / self.packets.len() as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
+            MAX_PAYLOAD_BYTES / self.packets.len().max(1) as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
         self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
     }
 
@@ -223,7 +223,7 @@ impl Header {
 
     fn is_valid(&self) -> bool {
         let samples = self.labels.len();
-        (1..=MAX_PACKETS).contains(&self.packets.len())
+        self.packets.len() <= MAX_PACKETS
             && self.labels.iter().all(|label| label.size <= MAX_SAMPLE_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()

@@ -57,6 +57,8 @@ pub enum Request {
     /// This position is not in the list yet. Answered by `Listed` once its sample has arrived, or by `Refused`; by
     /// `Waiting` meanwhile.
     Await { lease: Lease, position: u32 },
+    /// As `Await`, for a trainer that wants only the key, hash or size. With rounds it does not wait for the sample.
+    Name { lease: Lease, position: u32 },
     /// This has no bearing on the barrier or on the released slice.
     Validation(ValidationRequest),
     /// Said to a worker that has restarted, unasked and before any other request. Not answered.

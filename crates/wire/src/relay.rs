@@ -152,6 +152,17 @@ pub struct FetchList {
     pub is_urgent: bool,
 }
 
+impl FetchList {
+    /// Asks for none of the samples' bytes.
+    pub fn labels(samples: Vec<SampleId>) -> Self {
+        Self { samples, span: Some(0..0), is_urgent: true }
+    }
+
+    pub fn is_for_labels(&self) -> bool {
+        self.span == Some(0..0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromRelay {
     /// To a worker. Its tail is frames, end to end.

@@ -388,6 +388,7 @@ impl Worker {
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
+        self.receiver.fetch_labels(now, self.trainers.missing_names.to_fetch(now, released), out);
         due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();

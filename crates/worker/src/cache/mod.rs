@@ -32,10 +32,10 @@ use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+use reshuffle_wire::{block::Header, message::Malformed, pool::Pool, relay::MAX_FETCH_SAMPLES};
 
 use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
 use super::tasks::{ArrivedBlock, BlockBytes};
@@ -55,6 +55,8 @@ pub struct SampleCache {
     starved_until: Time,
     is_being_read: bool,
     plans: u64,
+    /// Those that have come alone.
+    labels: Vec<Label>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -101,6 +103,7 @@ impl SampleCache {
             starved_until: Time::ZERO,
             is_being_read: false,
             plans: 0,
+            labels: Vec::new(),
         }
     }
 
@@ -186,7 +189,16 @@ impl SampleCache {
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
+        if block.header.packets.is_empty() {
+            self.labels.extend(block.header.labels);
+            self.labels.truncate(MAX_FETCH_SAMPLES);
+            return Ok(());
+        }
         self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn take_labels(&mut self) -> Vec<Label> {
+        std::mem::take(&mut self.labels)
     }
 
     pub fn backlog_is_full(&self) -> bool {

@@ -5,6 +5,7 @@
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
 //! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
 //! | this one | when the stream has truly ended |
@@ -12,6 +13,7 @@
 mod backoff;
 mod fetch;
 mod gaps;
+mod labels;
 mod multicast;
 mod peers;
 #[cfg(test)]
@@ -24,7 +26,7 @@ use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
 use reshuffle_wire::relay::ToRelay;
 
-use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
+use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
 use super::cache::{Mark, SampleCache};
 
@@ -32,6 +34,7 @@ pub struct Receiver {
     pub transport: Upstream,
     pub peers: PeerTransport,
     fetcher: Fetcher,
+    labels: LabelFetcher,
     stream: StreamPhase,
     gaps: GapFinder,
 }
@@ -59,6 +62,7 @@ impl Receiver {
             transport: Upstream::new(),
             peers: PeerTransport::default(),
             fetcher: Fetcher::default(),
+            labels: LabelFetcher::default(),
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
         }
@@ -100,6 +104,11 @@ impl Receiver {
             }
         }
         self.fetcher.complete_drafts(cache);
+    }
+
+    /// They come to the cache, as blocks with no packets.
+    pub fn fetch_labels(&mut self, now: Time, samples: &[SampleId], out: &mut Outbox) {
+        self.labels.poll(now, samples, &mut self.transport, out);
     }
 
     pub fn end_is_announced(&mut self) {
@@ -144,7 +153,9 @@ impl Receiver {
             self.transport.hold_back(now, out);
         }
         for fetch in self.transport.poll(now, hello, out) {
-            self.fetcher.transport_has_ended(fetch, cache);
+            if !self.labels.has_ended(fetch) {
+                self.fetcher.transport_has_ended(fetch, cache);
+            }
         }
     }
 

@@ -67,7 +67,10 @@ impl TrainerSessions {
                 };
                 open
             }
-            Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
+            Request::Reopen { lease }
+            | Request::Locate { lease, .. }
+            | Request::Await { lease, .. }
+            | Request::Name { lease, .. } => {
                 let Some(open) = open.filter(|(_, open)| open == lease) else {
                     let may_open_again =
                         waiter.reads_the_slice(state) && self.barrier.only_strangers_have_asked();
@@ -82,7 +85,9 @@ impl TrainerSessions {
             }
         };
         let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
-        if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice()) {
+        if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice())
+            && !matches!(waiter.request, Request::Name { .. })
+        {
             match self.rounds.admit(position as usize, slice, &self.discards, cache) {
                 Admission::Answer => {}
                 Admission::Wait => return None,
@@ -93,16 +98,23 @@ impl TrainerSessions {
         let list = Some(listing.list().clone());
         let mut lookup = Lookup { slice, listing, discards: &mut self.discards, cache };
         let is_fit = match waiter.request {
-            Request::Locate { position, .. } | Request::Await { position, .. }
+            Request::Locate { position, .. }
+            | Request::Await { position, .. }
+            | Request::Name { position, .. }
                 if position as usize >= slice.len() =>
             {
                 return refuse(Refusal::Invalid(format!("the slice has no position {position}")));
+            }
+            Request::Name { position, .. } if state.spec.rounds() > 1 => {
+                lookup.listing.request(position as usize);
+                let entry = lookup.listing.entry(position as usize, lookup.cache)?;
+                return Some(Answer { response: Response::Listed(entry), list });
             }
             Request::Locate { position, .. } => {
                 let entry = lookup.one_sample(position as usize, &mut waiter.phase)?;
                 return Some(Answer { response: Response::Located(entry), list });
             }
-            Request::Await { position, .. } => {
+            Request::Await { position, .. } | Request::Name { position, .. } => {
                 let entry = lookup.listed(position as usize, &mut waiter.phase)?;
                 return Some(Answer { response: Response::Listed(entry), list });
             }

@@ -11,8 +11,8 @@ use std::{
 };
 
 use hashbrown::HashTable;
-use reshuffle_list::List;
-use reshuffle_plan::{RecordId, SampleId};
+use reshuffle_list::{List, ListEntry};
+use reshuffle_plan::{Label, RecordId, SampleId};
 use reshuffle_wire::local::Entry;
 use rustc_hash::FxBuildHasher;
 
@@ -194,6 +194,33 @@ impl Listing {
         has_news
     }
 
+    fn begin_private_list(&mut self, cause: &std::io::Error, cache: &mut SampleCache) {
+        warn_of_private_list(cause);
+        *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
+        self.sweep();
+    }
+
+    /// Enters the labels of positions that are not listed yet.
+    pub fn name<'a>(&mut self, labels: impl Iterator<Item = (usize, &'a Label)>, cache: &mut SampleCache) {
+        let (positions, labels): (Vec<_>, Vec<_>) =
+            labels.filter(|&(at, _)| self.states[at] == EntryState::Absent).unzip();
+        let entry = |Label { key, hash, size, .. }: &'a Label| {
+            let original_size = (!reshuffle_compression::may_be_compressed(key)).then_some(*size);
+            ListEntry { key, hash, original_size, extents: [(0, *size)][..].into(), is_readable: false }
+        };
+        match self.list.append(labels.into_iter().map(entry)) {
+            Ok(pointers) => {
+                for (at, pointer) in positions.into_iter().zip(pointers) {
+                    self.list.publish(at, pointer);
+                    self.set_state(at, EntryState::Named);
+                    // Its sample takes another record when it comes.
+                    self.spare_records += 1;
+                }
+            }
+            Err(error) => self.begin_private_list(&error, cache),
+        }
+    }
+
     pub fn has_begun(&self, listed: &Listed) -> bool {
         self.list == listed.list
     }
@@ -206,11 +233,7 @@ impl Listing {
         let are_still_held = cache.finish_describing(listed.records);
         let entries = match listed.entries {
             Ok(entries) => entries,
-            Err(error) => {
-                warn_of_private_list(&error);
-                *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
-                return self.sweep();
-            }
+            Err(error) => return self.begin_private_list(&error, cache),
         };
         for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
             let (at, sample) = (position as usize, self.samples[position as usize]);

@@ -11,6 +11,7 @@
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the list of a slice, which trainers map |
 //! | `lookup` | how to get its samples ready for a trainer |
+//! | `names` | the keys of later rounds, which are fetched without their samples |
 //! | `read_wait` | how long they have waited for those |
 //! | `repeats` | the samples that the slice has more than once |
 //! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
@@ -24,6 +25,7 @@ mod holdings;
 mod lease;
 mod listing;
 mod lookup;
+mod names;
 mod read_wait;
 mod repeats;
 mod rounds;
@@ -51,6 +53,7 @@ use self::{
     lease::LeaseFile,
     listing::{Listing, POSITIONS_A_TURN},
     lookup::LookupPhase,
+    names::MissingNames,
     read_wait::ReadWait,
     rounds::Rounds,
     slice_listings::SliceListings,
@@ -79,6 +82,7 @@ pub struct TrainerSessions {
     pub discards: Discards,
     read_wait: ReadWait,
     rounds: Rounds,
+    pub missing_names: MissingNames,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -111,16 +115,19 @@ impl Waiter {
 
 fn lease_in(request: &Request) -> Option<Lease> {
     match *request {
-        Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
-            Some(lease)
-        }
+        Request::Reopen { lease }
+        | Request::Locate { lease, .. }
+        | Request::Await { lease, .. }
+        | Request::Name { lease, .. } => Some(lease),
         _ => None,
     }
 }
 
 fn position_in(request: &Request) -> Option<u32> {
     match *request {
-        Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+        Request::Await { position, .. }
+        | Request::Name { position, .. }
+        | Request::Locate { position, .. } => Some(position),
         _ => None,
     }
 }
@@ -146,6 +153,7 @@ impl TrainerSessions {
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             rounds: Rounds::default(),
+            missing_names: MissingNames::default(),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -295,6 +303,12 @@ impl TrainerSessions {
         }
         if let Some(slice) = state.arriving_slice() {
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
+            let wanted = self.waiters.values().filter_map(|it| {
+                if let Request::Name { position, .. } = it.request { Some(position as usize) } else { None }
+            });
+            if let Some(listing) = self.listings.released() {
+                self.missing_names.follow(now, wanted, slice.samples, listing, cache);
+            }
         }
         self.listings.follow(state, cache);
         if state.is_in_effect() {
@@ -388,6 +402,7 @@ impl TrainerSessions {
         }
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
+            self.missing_names = MissingNames::default();
             self.listings.forget_released();
             self.served_ranks.clear();
             self.barrier.holders.clear();

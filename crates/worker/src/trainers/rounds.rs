@@ -19,6 +19,8 @@ const LEAST_WAIT: Duration = ms(250);
 /// How far ahead of a read samples are fetched. The stream may yet bring them, so this is little.
 const AHEAD_BYTES: u64 = 4 << 20;
 const AHEAD_ROUND_DIVISOR: usize = 8;
+/// Trainers that do discard may read about so many before they first say so.
+const FIRST_BATCH_SAMPLES: usize = 16;
 
 #[derive(Default)]
 pub struct Rounds {
@@ -70,7 +72,10 @@ impl Rounds {
             (self.progressed_at, self.waiting_since) = (now, None);
         }
         if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
-            let positions = if has_left { 0..0 } else { discards.first_heard()..slice.begun };
+            if has_left {
+                return cache.unpin_all();
+            }
+            let positions = discards.first_heard()..slice.begun;
             cache.pin_only(
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
@@ -132,7 +137,9 @@ fn make_room_for(
     cache: &mut SampleCache,
 ) -> Admission {
     let sample = slice.samples[position];
-    if !cache.plan().has_room_to_pin(0) && !discards.has_heard_any() && cache.plan().holds(slice.samples[0]) {
+    let never_discards =
+        position > FIRST_BATCH_SAMPLES && !discards.has_heard_any() && cache.plan().holds(slice.samples[0]);
+    if never_discards && !cache.plan().has_room_to_pin(0) {
         cache.unpin(sample);
         return Admission::NoRoom;
     }
