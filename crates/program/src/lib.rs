@@ -6,6 +6,7 @@ pub mod flags;
 pub mod host;
 pub mod huge_pages;
 pub mod indexing;
+pub mod job_corpus;
 pub mod logging;
 pub mod pinning;
 pub mod ports;

@@ -22,6 +22,7 @@ mod allowance;
 mod backlog;
 mod checks;
 mod contents;
+mod erasure;
 mod pipeline;
 mod reservation;
 mod syncs;
@@ -37,7 +38,10 @@ use reshuffle_plan::{
 use reshuffle_store::{Store, Verdict, tasks::Described};
 use reshuffle_wire::{block::Header, message::Malformed, pool::Pool, relay::MAX_FETCH_SAMPLES};
 
-use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
+use self::{
+    backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
+    syncs::Syncs,
+};
 use super::tasks::{ArrivedBlock, BlockBytes};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
@@ -54,6 +58,7 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    erasure: Erasure,
     plans: u64,
     /// Those that have come alone.
     labels: Vec<Label>,
@@ -102,6 +107,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            erasure: Erasure::default(),
             plans: 0,
             labels: Vec::new(),
         }
