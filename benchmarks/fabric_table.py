@@ -29,7 +29,7 @@ ROWS = {
     "loss": (SCALED, *LOSSY),
     "lossy-1500": (f"{SCALED} --mtu 1500", *LOSSY),
     "grid": (f"{SCALED} --mtu 1500 --readers 240", *LOSSY),
-    "grid-wiped": (f"{SCALED} --mtu 1500 --readers 240", f"{LOSSY[0]} --wipe w7 --fault-at 3", None),
+    "grid-wiped": (f"{SCALED} --mtu 1500 --readers 240", f"{LOSSY[0]} --wipe w7 --fault-at 3.01", None),
     "large": (LARGE_SAMPLES, "", ""),
     "large-loss": (LARGE_SAMPLES, *LOSSY),
     "twice-the-link": (SCALED, "--rate 1600Mbit", None),

@@ -1,10 +1,12 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
 import pytest
+from torch.utils.data import DataLoader
 
 from cluster import in_parallel, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
+from reshuffle.torch import Dataset
 
 SMALL_DISKS = ["--readers", 8, "--rounds", 8, "--spare", 0.25]
 
@@ -37,6 +39,17 @@ def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
     listed = [list(zip(part.keys, part.sizes, strict=True)) for part in parts]
     assert listed == [[(key, len(it)) for key, it in samples] for samples in in_parallel(read, parts)]
     assert passes(cluster, corpus, range(1))[0] < 1.08
+
+
+def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
+    cluster = up(1, *SMALL_DISKS, "--validation", "class6/*")
+    dataset = Dataset(cluster.socket("w0"), transform=lambda key, sample: (key, sample))
+    training = {key: sample for key, sample in corpus.items() if not key.startswith("class6/")}
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        loader = DataLoader(dataset, batch_size=16, num_workers=3, collate_fn=list)
+        assert sorted(item for batch in loader for item in batch) == sorted(training.items())
+    assert passes(cluster, training, range(1, 2))[0] < 0.85
 
 
 def test_trainers_that_never_discard_are_told_to(up, corpus):

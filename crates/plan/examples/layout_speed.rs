@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use reshuffle_plan::{
-    JobSpec, Leg, Membership, Needs, Route, SEGMENTS, SchemeKind, SendingOrder, SizeProfile, StorageMap, Stream, layout,
+    JobSpec, Leg, Membership, Needs, Route, SEGMENTS, SchemeKind, SendingOrder, SizeProfile, StorageMap,
+    Stream, layout,
 };
 
 const WORKERS: u32 = 1000;
@@ -32,7 +33,11 @@ fn main() {
 
     let mut map = StorageMap::new(WORKERS, spec.sizes.clone());
     (0..WORKERS).for_each(|worker| map.set(worker, Needs::NO_EXCEPTIONS));
-    for (stream, order) in [(Stream::Step, SendingOrder::Any), (Stream::Fill, SendingOrder::Any), (Stream::Fill, SendingOrder::Reading)] {
+    for (stream, order) in [
+        (Stream::Step, SendingOrder::Any),
+        (Stream::Fill, SendingOrder::Any),
+        (Stream::Fill, SendingOrder::Reading),
+    ] {
         timed(&format!("1/{SEGMENTS} of a sender's {stream:?}, order {order:?}"), || {
             layout.broadcasts(&map, route(stream, 100), order, 7, &mut |_| {})
         });

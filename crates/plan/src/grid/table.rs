@@ -6,7 +6,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Grid, Reader, Step};
-use crate::{Epoch, ReadingOrder, SampleId, search::first_where};
+use crate::{
+    Epoch, ReadingOrder, SampleId,
+    search::first_where,
+    threads::{in_parallel, threads_for},
+};
+
+const SAMPLES_A_THREAD: u64 = 1 << 17;
 
 /// Says which step and reader each position of a slice has. The slice is the table line by line, without its holes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,15 +64,24 @@ impl StepTable {
 impl Grid {
     /// What these readers train on from a step to the epoch's end.
     pub fn slice(&self, epoch: Epoch, readers: &[Reader], from_step: Step) -> (Vec<SampleId>, StepTable) {
-        let (order, mut samples, mut holes) = (self.order(epoch), Vec::new(), Vec::new());
-        let cells = (0..order.steps()).flat_map(|step| readers.iter().map(move |&reader| (step, reader)));
-        for (cell, (step, reader)) in (0..).zip(cells) {
-            match order.draw(reader, step) {
-                None => holes.push(cell),
-                Some(drawn) if step >= from_step => samples.push(drawn.sample),
-                Some(_) => {}
+        let (order, width) = (self.order(epoch), readers.len() as u64);
+        let threads = threads_for((u64::from(order.steps()) * width).div_ceil(SAMPLES_A_THREAD)) as u64;
+        let edge = |part: u64| (u64::from(order.steps()) * part / threads) as Step;
+        let parts = in_parallel(Vec::from_iter(0..threads), |part| {
+            let (mut samples, mut holes) = (Vec::new(), Vec::new());
+            let cells =
+                (edge(part)..edge(part + 1)).flat_map(|step| readers.iter().map(move |&it| (step, it)));
+            for (cell, (step, reader)) in (u64::from(edge(part)) * width..).zip(cells) {
+                match order.draw(reader, step) {
+                    None => holes.push(cell),
+                    Some(drawn) if step >= from_step => samples.push(drawn.sample),
+                    Some(_) => {}
+                }
             }
-        }
+            (samples, holes)
+        });
+        let (samples, holes): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let (samples, holes) = (samples.concat(), holes.concat());
         let (steps, most_holes) = (from_step.min(order.steps())..order.steps(), self.most_holes(epoch));
         (samples, StepTable { job_readers: self.readers, readers: readers.into(), steps, holes, most_holes })
     }

@@ -61,7 +61,7 @@ impl GridLayout {
 
 impl Layout for GridLayout {
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
-        self.grid.order(epoch).slice(self.dealing.readers(worker), 0).map(|drawn| drawn.sample).collect()
+        self.grid.slice(epoch, self.dealing.readers(worker), 0).0
     }
 
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {

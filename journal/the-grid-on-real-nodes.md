@@ -1,0 +1,76 @@
+# The grid on real nodes
+
+## The problem
+
+`ring` is within 6% of the limit for uncoded storage, and meets four minutes only on a clean link. The grid's braids gain 6.9 where it gains 6.3, but their
+workers store XORs, decode them epochs later, and must survive losing them. Only a model had decoded one. All that our worker knows about a full disk, a wipe or a restart
+is in one disk policy, of some 2,000 lines, which thinks in samples. A second policy for seats would have had to learn it all again.
+
+## The design
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| What names an XOR? | Its greatest sample, and a 29-bit hash of the others. To the store and the disk policy it is then one more id, whose size they know. A hole drops out of the name, and a record is never stale | Band, tick, braid and mask. Every block would carry a braid's name, and holes and drops would each need a case |
+| Where is a sample's label when it is finished? | In the block that finishes it, which names all its braid's samples. Scaled job: 1,053.7 MB | In the XOR's record. The model counts 1,053 MB for that, but three keys do not fit a record's 128 bytes |
+| Who makes up for a lost record? | The worker. It plans from what it holds, and fetches what is due and cannot be made. Packets never change | The sender, by a packet for each lacking record, as under `ring`. By our count a wiped worker then costs 1.8 slices in one epoch, not 1.0. And after a fill every worker lacks its XORs, so reports would grow with the corpus |
+| What is reported? | The segments in which the worker can make nothing from durable, verified records: at most 2 KB, and most often nothing | Each broken seat. A seat whose block is of no use hears it anyway, at no cost to the link |
+| One block for each packet? | One for a braid's one or two packets of a tick, so that a block still decodes by itself | A block each would have 7 to 9 receivers, not 8 to 12, but a worker would have to pair them. Not built |
+| The hash of an XOR in stripes? | Stripes are whole BLAKE3 chunks. Each is hashed as it is made, and the subtrees are joined | Reading the draft back |
+| Is an XOR checked at each use? | No: after a restart, and when a sample made with it fails. That sample's label is the only judge, and a late discovery costs the same plain send | One more hash and one read of the index for each delivery |
+
+**The seat's rule** differs from the model's, which makes new XORs in ticks when the seat hears nothing. A worker would then need a second source of work beside blocks.
+Ours makes records only when it hears a packet. For all twelve shapes it takes the same disk (a test holds that), and it writes less: 1.36 records a delivery for 1.44 in `braid7.2`,
+and 1.21 for 1.33 in `braid12`. On a tie it does without the block. Otherwise a worker that plans a finished step again would want it again, and give up its XORs when it did not come.
+
+## Legs
+
+Rounds, and sources that are read twice, need a band's next tick while the epoch is under way.
+
+- *One stream for the epoch*, held back by segment limits. The disk policy would need a place for each sample before and after it is read, and blocks would depend on earlier blocks of the same stream. Not built.
+- *Each leg a goal.* Reports, repair, fetches, repeats and exchanges work unchanged, and the master gained 70 lines. It costs a pause between legs: with 16 workers on a busy machine, an epoch of 32 rounds
+  took 2.5 to 2.9 s in all, where one of 8 took 0.6 to 1.1 s. Chosen.
+
+A read that lies beyond the stream cannot be fetched at once: trainers that take no time are always there, and would pull the whole epoch plain. It is fetched once the stream has brought nothing for 1.5 s.
+Ranks that deadlock over a full disk pay that pause, and no more than a quarter of a second if the stream was already standing.
+
+Under `peers`, samples that are kept for later rounds first made way as soon as room was short. Waiting for receipts instead took disks of 1.1 corpora from 0.028 passes to 0.002, and disks of half the corpus from 0.64
+(sigma 1) to 0.58 (equal sizes). A sample with several next owners first went at the first receipt; counting them took weight 2.5 at spare 0.1 from 0.06 to 0.13 passes down to 0.004.
+
+## Bytes
+
+All on running processes, with every sample checked. [The benchmarks](../docs/benchmarks.md#the-grid) have the two large jobs.
+
+| job | measured | the model |
+|---|---|---|
+| 16 workers, 64 readers, 20,000 x 16 KB, sigma 1: passes | 0.168, at worst 0.171 | 0.175 |
+| in 8 rounds, at spare 2; at 0.25 | 0.207; 0.79 | 0.21; 0.77 |
+| equal sizes, weight 2.5; 0.3: link bytes over bytes trained on | 0.081; 0.47 | |
+| `peers`, disks of 0.25 and 0.5 corpora in 32 rounds; 0.5 and 1.1 in 8 | 0.79, 0.53; 0.58, 0.002 | 0.81, 0.54; 0.66, 0 |
+| `peers`, weight 0.3, at spare 2; at 3 | at most 0.072; 0.001 | 0.061; 0 |
+| multicast, MTU 1500, 1% loss, by `tc`: a tenth of the scaled job's workers, with its slices | 116.2 MB | 117.5 |
+| what one wiped worker adds to that, epoch by epoch | 32, 24, 21, 10, 6, 3 MB | 32 at first |
+| the same link: all 240 workers, with 26 rows | 134.0 MB, 1.117 times the payload | 134.0, by `plan` |
+
+Those give 1,172 MB for the scaled job on that link, and 1,205 with a wipe. **It has not been run whole.** Two at once ran out of their five minutes: the kernel's bridge takes
+about 175 CPU seconds for each GB at that MTU. The rows are `grid` and `grid-wiped` of `make fabric-table`.
+
+A disk far below the layout does badly, since no sender makes up for it: two slices under a layout of three (`--keep-spare`) cost 0.43 to 0.49 passes.
+
+## The price
+
+60 workers, 14,400 x 250 KB, no cap, stores in memory, 32 cores, at b199d0e9. Three runs of each scheme in turn; CPU is that of nine epochs less that of one.
+
+| an epoch | `ring` | `grid` |
+|---|---|---|
+| link | 569 MB | 526 MB |
+| period | 0.66 to 0.83 s | 0.80 to 0.97 s |
+| CPU seconds: workers | 12.2 to 12.4 | 16.7 to 18.4 |
+| relay | 2.2 | 2.8 to 3.1 |
+| sender | 1.4 | 1.5 to 1.6 |
+| so, cores at 100 Gbit/s: senders; relays; each of 240 workers | 31; 48; 1.1 | 37; 70; 1.7 |
+| records written for each delivery (counted) | 1.0 | 1.3 |
+| samples read from the corpus for each delivery (counted) | 0.25 | 0.27 |
+| a port's share of a multicast stream, 240 workers | 41% | 50% (26 rows, so blocks of at most 10 receivers) |
+
+Planning the web-scale job (`cargo run --release --example layout_speed`), in CPU seconds on a busy machine: a slice of 2 million 2.6, a newcomer's step 2.9, and a later step 3 to 6. Each is spread over up to 8 threads.
+A sender plans 1/1,024 of a step in 0.5 s, and of a fill in 5.5 s, in either order.
