@@ -89,8 +89,7 @@ fn all_but_the_oldest(
     files: ByPath,
     samples: u64,
 ) -> Result<BTreeSet<Vec<u8>>, CorpusError> {
-    let dated =
-        |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.len() as u64));
+    let dated = |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.count));
     let mut files = on_threads(source.useful_concurrency(), files.into_values().collect(), dated)?;
     files.sort_unstable();
     let mut count = 0;
