@@ -43,7 +43,7 @@ def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
 
 def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
     cluster = up(1, *SMALL_DISKS, "--validation", "class6/*")
-    dataset = Dataset(cluster.socket("w0"), transform=lambda key, sample: (key, sample))
+    dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, sample: (key, sample))
     training = {key: sample for key, sample in corpus.items() if not key.startswith("class6/")}
     for epoch in range(2):
         dataset.set_epoch(epoch)

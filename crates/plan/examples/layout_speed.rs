@@ -9,7 +9,6 @@ use reshuffle_plan::{
 
 const WORKERS: u32 = 1000;
 
-#[expect(clippy::disallowed_methods, reason = "it measures")]
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let (began, outcome) = (Instant::now(), work());
     println!("{what}: {:.2} s", began.elapsed().as_secs_f64());
