@@ -317,9 +317,11 @@ impl DiskPlan {
         let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
         let before = std::mem::replace(entry, Entry { size, ..*entry });
         self.totals.replace(&before, entry);
-        // With rounds the budget does not follow what trainers ask for, or it would grow to their whole slice.
         if entry.pinned && !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(self.totals.pinned_bytes());
+        } else if entry.pinned && !matches!(self.budget, Budget::Fixed(_)) {
+            // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
+            self.budget = self.budget.at_least(size.saturating_add(self.validation_bytes()));
         }
     }
 
