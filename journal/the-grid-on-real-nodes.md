@@ -32,6 +32,7 @@ Rounds, and sources that are read twice, need a band's next tick while the epoch
 
 A read that lies beyond the stream cannot be fetched at once: trainers that take no time are always there, and would pull the whole epoch plain. It is fetched once the stream has brought nothing for 1.5 s.
 Ranks that deadlock over a full disk pay that pause, and no more than a quarter of a second if the stream was already standing.
+At first that held while the master was down too, and the simulation found up to half an epoch sent twice. Reads now wait for the next master.
 
 Under `peers`, samples that are kept for later rounds first made way as soon as room was short. Waiting for receipts instead took disks of 1.1 corpora from 0.028 passes to 0.002, and disks of half the corpus from 0.64
 (sigma 1) to 0.58 (equal sizes). A sample with several next owners first went at the first receipt; counting them took weight 2.5 at spare 0.1 from 0.06 to 0.13 passes down to 0.004.
@@ -53,6 +54,15 @@ All on running processes, with every sample checked. [The benchmarks](../docs/be
 
 Those give 1,172 MB for the scaled job on that link, and 1,205 with a wipe. **It has not been run whole.** Two at once ran out of their five minutes: the kernel's bridge takes
 about 175 CPU seconds for each GB at that MTU. The rows are `grid` and `grid-wiped` of `make fabric-table`.
+
+Rings in two rounds were said to reach the same bytes with no XORs. With the braids filtered out of `grid/choice.rs`, 16 workers and 20,000 x 8 KB sent these MB. So they do, but only
+with half a slice more of disk, for the second round in hand.
+
+| disk in slices | rounds | rings only | with XORs |
+|---|---|---|---|
+| 3 | 1 | 25.5 | 23.5 |
+| 3 | 2 | 27.7 | 26.8 |
+| 3.5 | 2 | 23.3 | 22.0 |
 
 A disk far below the layout does badly, since no sender makes up for it: two slices under a layout of three (`--keep-spare`) cost 0.43 to 0.49 passes.
 

@@ -396,6 +396,10 @@ impl Worker {
         if state.is_in_effect() && state.is_filling() {
             self.receiver.fill_gaps(now, released, state.arriving_steps(), cache, out);
         }
+        // While there is no master, the stream stands still for all. To fetch instead would send the epoch twice.
+        if !self.master.is_welcomed() || state.goal.is_none() {
+            self.trainers.rounds.expect_progress(now);
+        }
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
         cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());

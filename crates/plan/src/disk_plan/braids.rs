@@ -3,7 +3,7 @@
 //! Senders make up for nothing. The worker has planned its arrivals from the records on its disk, and fetches the rest.
 //! So all that it reports is the segments that it has no use for, which is little however long its slice is.
 
-use super::accounts::DiskPlan;
+use super::{accounts::DiskPlan, entry::Place};
 use crate::{Needs, RecordId};
 
 impl DiskPlan {
@@ -14,6 +14,11 @@ impl DiskPlan {
     /// The most that the disk could ever hold. With XORs that is more than the corpus.
     pub fn most_useful_bytes(&self) -> u64 {
         self.sizes.all_bytes() << u32::from(self.has_xors)
+    }
+
+    /// The held records that the next plan may count on. The others could be gone by the time that it is made.
+    pub fn held_for_the_layout(&self) -> Vec<RecordId> {
+        self.sorted(|entry| entry.held && (entry.place != Place::None || entry.uses > 0))
     }
 
     pub fn has_xors(&self) -> bool {

@@ -28,6 +28,8 @@ impl Turn {
     /// `is_ticking` is false for a band that stays at this tick, whose packets have gone by.
     pub fn new(seat: &Seat, now: Time, is_ticking: bool, known: MaskSet) -> Self {
         let heard = Vec::from_iter(at(&seat.hears, now).filter(|_| is_ticking));
+        // Once their tick has gone by, a round may have read its own samples and let them go.
+        let own = at(&seat.own, now).filter(|&own| is_ticking || known.contains(own)).collect();
         let cost = |turn: &Self| {
             (
                 turn.unmet_wants,
@@ -36,13 +38,13 @@ impl Turn {
         };
         // On a tie it does without the block, as when it has had that before a restart.
         std::cmp::min_by_key(
-            Self::hearing(&[], seat, now, known),
-            Self::hearing(&heard, seat, now, known),
+            Self::hearing(&[], seat, now, own, known),
+            Self::hearing(&heard, seat, now, own, known),
             cost,
         )
     }
 
-    fn hearing(heard: &[Mask], seat: &Seat, now: Time, known: MaskSet) -> Self {
+    fn hearing(heard: &[Mask], seat: &Seat, now: Time, own: MaskSet, known: MaskSet) -> Self {
         let within_reach = if heard.is_empty() { known } else { known.with(heard.iter().copied()).span() };
         let unmet_wants = at(&seat.wants, now).filter(|&want| !within_reach.contains(want)).count();
         let mut turn = Self { unmet_wants, ..Self::default() };
@@ -50,9 +52,7 @@ impl Turn {
             let mut candidates = Vec::from_iter(within_reach.iter());
             candidates.sort_by_key(|&mask| (mask != want, !known.contains(mask), mask.count_ones()));
             let chosen = match coming(seat, now, due) {
-                Some(coming) => {
-                    cheapest(want, coming.with(turn.kept().iter()), seat, now, &candidates, known)
-                }
+                Some(coming) => cheapest(want, coming.with(turn.kept().iter()), own, &candidates, known),
                 None => within_reach.contains(want).then(|| MaskSet::from_iter([want])),
             };
             turn.unmet_wants += usize::from(chosen.is_none());
@@ -83,15 +83,8 @@ fn coming(seat: &Seat, now: Time, due: Time) -> Option<MaskSet> {
 }
 
 /// The least that yields `want`, beside what the seat has for `free`. Its own samples take no room of their own.
-fn cheapest(
-    want: Mask,
-    free: MaskSet,
-    seat: &Seat,
-    now: Time,
-    candidates: &[Mask],
-    known: MaskSet,
-) -> Option<MaskSet> {
-    let (own, one) = (MaskSet::from_iter(at(&seat.own, now)), |mask| MaskSet::from_iter([mask]));
+fn cheapest(want: Mask, free: MaskSet, own: MaskSet, candidates: &[Mask], known: MaskSet) -> Option<MaskSet> {
+    let one = |mask| MaskSet::from_iter([mask]);
     let without_room = [MaskSet::default()].into_iter().chain(own.iter().map(one)).chain([own]);
     let one_record = candidates.iter().map(|&it| one(it)).chain(candidates.iter().map(|&it| own.with([it])));
     let several = || {

@@ -324,6 +324,7 @@ impl PlanTask {
         let members = &self.target.members;
         match members.index_of(&self.worker).filter(|_| self.spec.grid.is_some()) {
             Some(worker) => self.planner.layout_for(&self.spec, members).budget(self.disk, worker),
+            None if self.spec.rounds() > 1 => Budget::of_readers(self.disk, &self.spec, 0),
             None => Budget::new(self.disk, &self.spec, members.count()),
         }
     }

@@ -81,7 +81,7 @@ pub struct TrainerSessions {
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
     read_wait: ReadWait,
-    rounds: Rounds,
+    pub rounds: Rounds,
     pub missing_names: MissingNames,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.

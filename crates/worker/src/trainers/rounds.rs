@@ -32,13 +32,17 @@ pub struct Rounds {
     now: Time,
     /// When a read first had to wait after that.
     waiting_since: Option<Time>,
+    /// Whether a read has stopped waiting for the stream since then.
+    fetches_ahead: bool,
 }
 
 /// Changes whenever the stream brings anything.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default)]
 struct StreamProgress {
     plans: u64,
     awaited: u32,
+    /// Of the round that is arriving.
+    held: u32,
 }
 
 /// The slice that trainers read.
@@ -68,9 +72,12 @@ impl Rounds {
         cache: &mut SampleCache,
     ) {
         self.now = now;
-        if std::mem::replace(&mut self.progress, StreamProgress::of(cache)) != self.progress {
-            (self.progressed_at, self.waiting_since) = (now, None);
+        let (was, is) = (self.progress, StreamProgress::of(cache));
+        // A leg may be all fetches. But those that reads have called for are no sign that it goes on.
+        if (was.plans, was.awaited) != (is.plans, is.awaited) || (is.held > was.held && !self.fetches_ahead) {
+            self.expect_progress(now);
         }
+        self.progress = is;
         if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
             if has_left {
                 return cache.unpin_all();
@@ -80,6 +87,11 @@ impl Rounds {
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
         }
+    }
+
+    /// Gives the stream more time.
+    pub fn expect_progress(&mut self, now: Time) {
+        (self.progressed_at, self.waiting_since, self.fetches_ahead) = (now, None, false);
     }
 
     /// What to do about a read.
@@ -103,6 +115,7 @@ impl Rounds {
             if self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
             }
+            self.fetches_ahead = true;
         }
         let end = if is_to_come { slice.samples.len() } else { slice.begun };
         let (most, mut bytes) = (1 + cache.plan().slice_progress().1 as usize / AHEAD_ROUND_DIVISOR, 0);
@@ -125,7 +138,11 @@ impl Rounds {
 
 impl StreamProgress {
     fn of(cache: &SampleCache) -> Self {
-        Self { plans: cache.plans(), awaited: cache.plan().awaited_records() }
+        Self {
+            plans: cache.plans(),
+            awaited: cache.plan().awaited_records(),
+            held: cache.plan().slice_progress().0,
+        }
     }
 }
 
