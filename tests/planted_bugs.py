@@ -277,7 +277,7 @@ BUGS = {
         ),
     ],
     "believe a peer's label": [
-        (VISIT, "wanted.fingerprint(part.index) != Some(label.fingerprint())", "false"),
+        ("worker/src/receive/peers/quarantine.rs", "!is_wrong", "true"),
     ],
     "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
     "free what a peer has yet to take": [

@@ -106,6 +106,7 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
 
 fn run_sender(mut network: Network, job: Job, master_address: String) -> Result<()> {
     let config = SenderConfig {
+        secret: [1; 32],
         identity: Identity { name: "s0".into(), incarnation: Incarnation(1) },
         job: None,
         masters: vec![master_address],

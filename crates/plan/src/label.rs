@@ -30,7 +30,7 @@ impl From<Label> for RecordLabel {
     }
 }
 
-/// A hash of a whole label. It is all that a sender says of a sample that comes from another worker.
+/// A hash of a whole label. It is what a sender checks of a sample that comes from another worker.
 pub type Fingerprint = [u8; 16];
 
 impl Label {

@@ -141,6 +141,7 @@ impl NullWorker {
         match order {
             Order::Welcome { spec, link, .. } => {
                 self.job = Some((spec.id(), if link.uses_relays() { Role::Relay } else { Role::Sender }));
+                self.report.asking.get_or_insert(0);
             }
             Order::Relays(relays) => {
                 let (job, role) = self.job.context("no welcome came")?;

@@ -14,7 +14,7 @@ mod assignment;
 mod encode;
 mod fair_queue;
 mod fetches;
-mod fingerprints;
+mod label_checks;
 mod multicast;
 mod planner;
 mod pool;
@@ -42,12 +42,13 @@ use reshuffle_wire::{
     frame::Incarnation,
     record::JobName,
     status::CorpusPaths,
+    voucher::VoucherKey,
 };
 
 use self::{
     encode::BatchKind,
     fetches::{Fetch, FetchServer},
-    fingerprints::FingerprintServer,
+    label_checks::LabelChecker,
     multicast::MulticastTransport,
     read_errors::ReadErrors,
     relay_transport::RelayTransport,
@@ -70,6 +71,8 @@ const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
 const POLL_EVERY: Duration = ms(50);
 
 pub struct SenderConfig {
+    /// All senders of the job have it. In a job with credentials, nobody else does.
+    pub secret: [u8; 32],
     pub identity: Identity,
     pub job: Option<JobName>,
     pub masters: Vec<String>,
@@ -95,7 +98,7 @@ pub struct Sender {
     stream: StreamSender,
     partial_needs: PartialNeeds,
     fetches: FetchServer,
-    fingerprints: FingerprintServer,
+    labels: LabelChecker,
     repairs: RepairCache,
     read_errors: ReadErrors,
     watchdog: ReadWatchdog,
@@ -124,7 +127,7 @@ impl Sender {
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
-            fingerprints: FingerprintServer::new(),
+            labels: LabelChecker::new(VoucherKey::new(&config.secret, &config.corpus)),
             repairs: RepairCache::default(),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
@@ -235,9 +238,7 @@ impl Sender {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
-                Event::AskFingerprints { id, samples } => {
-                    self.fingerprints.accept(id, samples, transport, out)
-                }
+                Event::CheckLabels { id, claims } => self.labels.accept(id, claims, transport, out),
             }
         }
     }
@@ -247,7 +248,7 @@ impl Sender {
             match task {
                 Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
-                Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
+                Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),
             }
         }
     }
@@ -280,7 +281,7 @@ impl Sender {
     /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
     fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
         self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
-        self.fingerprints.give_up_if_hung(now, &mut *self.transport, out);
+        self.labels.give_up_if_hung(now, &mut *self.transport, out);
         if self.watchdog.hangs() {
             self.repairs.end_waiting(&mut *self.transport, out);
         }
@@ -315,7 +316,7 @@ impl Sender {
         let pool = &mut *self.pool;
         self.read_errors.submit(now, pool);
         self.repairs.submit(pool);
-        self.fingerprints.submit(pool);
+        self.labels.submit(pool);
         if self.read_errors.is_paused(now) {
             return;
         }
@@ -338,7 +339,7 @@ impl Sender {
                 .read_errors
                 .problem(now, self.is_reading())
                 .or_else(|| self.watchdog.problem())
-                .or_else(|| self.fingerprints.problem()),
+                .or_else(|| self.labels.problem()),
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
         };

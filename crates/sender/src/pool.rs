@@ -1,7 +1,7 @@
 //! The work that a sender does beside its event loop.
 
-use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_samples::Corpus;
+use reshuffle_wire::voucher::{Claim, Verdict, VoucherKey};
 
 use super::{
     encode::{Batch, Encoder},
@@ -12,7 +12,7 @@ use super::{
 pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
-    Fingerprint(Box<FingerprintTask>),
+    CheckLabels(Box<LabelCheckTask>),
 }
 
 impl Task {
@@ -21,24 +21,23 @@ impl Task {
         match self {
             Self::Plan(task) => task.run(),
             Self::Encode(batch) => encoder.advance(batch),
-            Self::Fingerprint(task) => task.run(encoder.corpus()),
+            Self::CheckLabels(task) => task.run(encoder.corpus()),
         }
     }
 }
 
-/// Looks up the fingerprints that a worker has asked for.
-pub struct FingerprintTask {
+/// Judges what a worker's peers have said of their samples.
+pub struct LabelCheckTask {
     pub(super) id: FetchId,
-    pub(super) samples: Vec<SampleId>,
-    pub(super) fingerprints: Vec<Fingerprint>,
+    pub(super) key: VoucherKey,
+    pub(super) claims: Vec<Claim>,
+    pub(super) verdict: Option<Verdict>,
 }
 
-impl FingerprintTask {
-    /// A label that cannot be read gets a fingerprint that nothing has. Its worker then fetches the sample, which
-    /// brings the error to light.
+impl LabelCheckTask {
+    /// If a label cannot be read, its worker fetches the sample, which brings the error to light.
     fn run(&mut self, corpus: &dyn Corpus) {
-        let fingerprint = |&sample| corpus.label(sample).map(|label| label.fingerprint()).unwrap_or_default();
-        self.fingerprints = self.samples.iter().map(fingerprint).collect();
+        self.verdict = Some(self.key.judge(&self.claims, |sample| corpus.label(sample).ok()));
     }
 }
 

@@ -5,13 +5,14 @@
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Outbox, Time};
-use reshuffle_plan::{Fingerprint, JobSpec, SampleId};
+use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::BlockId,
     multicast::Announcement,
     relay::{Address, FetchList, Receivers},
     repair::RepairRequest,
+    voucher::{Claim, Verdict},
 };
 
 /// Frames of one block, and the workers that should hear them.
@@ -53,8 +54,8 @@ pub enum Event {
     Fetch { id: FetchId, from: Address, wanted: FetchList },
     /// A worker has lost frames. It waits until [`Transport::end_repair`].
     Repair { asker: Asker, request: RepairRequest },
-    /// A worker copies these samples from its peers. It waits until [`Transport::send_fingerprints`].
-    AskFingerprints { id: FetchId, samples: Vec<SampleId> },
+    /// A worker's peers have said this. It waits until [`Transport::send_verdict`].
+    CheckLabels { id: FetchId, claims: Vec<Claim> },
 }
 
 /// Whether the answer to a fetch can be sent now.
@@ -132,8 +133,8 @@ pub trait Transport {
     /// Tells the worker, behind the fetch's bursts, that no more will come.
     fn end_fetch(&mut self, fetch: FetchId, out: &mut Outbox);
 
-    /// Answers an [`Event::AskFingerprints`], if this transport has any.
-    fn send_fingerprints(&mut self, _asked: FetchId, _fingerprints: Vec<Fingerprint>, _out: &mut Outbox) {}
+    /// Answers an [`Event::CheckLabels`], if this transport has any.
+    fn send_verdict(&mut self, _asked: FetchId, _verdict: Option<Verdict>, _out: &mut Outbox) {}
 
     /// Sends a burst ahead of all others. It needs no room, since a worker's whole block waits for it.
     fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox);

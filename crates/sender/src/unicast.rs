@@ -7,12 +7,13 @@ use bytes::Bytes;
 use reshuffle_node::{
     Action, LinkId, Memory, Outbox, Time, fan_out::Workers, listener::Listener, machine::ms, pacer::Pacer,
 };
-use reshuffle_plan::{Fingerprint, JobId, JobSpec};
+use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
     message,
     relay::{FromRelay, Purpose},
+    voucher::Verdict,
 };
 
 use super::{
@@ -84,12 +85,6 @@ impl UnicastTransport {
         self.repairs.push_back(waiting);
     }
 
-    /// Queues the last answer to one of a worker's open requests.
-    fn end_request(&mut self, request: FetchId, answer: &FromRelay) {
-        self.links.end_request(request);
-        self.push(Waiting::Message(request.link, message::encode(answer)));
-    }
-
     /// Whether all but repairs must wait, because workers would miss the stream or drop it.
     fn is_paused(&mut self, now: Time) -> bool {
         (self.links.awaits_workers(now) && self.has_stream_waiting()) || self.links.must_pause(now, 1)
@@ -158,13 +153,9 @@ impl Transport for UnicastTransport {
                 self.tell(link, &FromRelay::Probed { number: 0 }, out);
             }
             // Workers that ask without waiting for the answers could otherwise fill the queue.
-            Heard::Request(Event::AskFingerprints { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
+            Heard::Request(Event::CheckLabels { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
                 self.links.end_request(id);
-                self.tell(
-                    link,
-                    &FromRelay::Fingerprints { number: id.ticket, fingerprints: Vec::new() },
-                    out,
-                );
+                self.tell(link, &FromRelay::LabelsChecked { number: id.ticket, verdict: None }, out);
             }
             Heard::Request(event) => self.events.push_back(event),
             Heard::Probe(number) => self.tell(link, &FromRelay::Probed { number }, out),
@@ -257,11 +248,18 @@ impl Transport for UnicastTransport {
     }
 
     fn end_fetch(&mut self, fetch: FetchId, _: &mut Outbox) {
-        self.end_request(fetch, &FromRelay::Fetched { number: fetch.ticket });
+        self.links.end_request(fetch);
+        self.push(Waiting::Message(
+            fetch.link,
+            message::encode(&FromRelay::Fetched { number: fetch.ticket }),
+        ));
     }
 
-    fn send_fingerprints(&mut self, asked: FetchId, fingerprints: Vec<Fingerprint>, _: &mut Outbox) {
-        self.end_request(asked, &FromRelay::Fingerprints { number: asked.ticket, fingerprints });
+    /// It goes first, as a repair does, since blocks wait for it in the worker's memory.
+    fn send_verdict(&mut self, asked: FetchId, verdict: Option<Verdict>, _: &mut Outbox) {
+        self.links.end_request(asked);
+        let answer = FromRelay::LabelsChecked { number: asked.ticket, verdict };
+        self.push_repair(Waiting::Message(asked.link, message::encode(&answer)));
     }
 
     fn send_repair(&mut self, _: Asker, burst: Burst, _: &mut Outbox) {

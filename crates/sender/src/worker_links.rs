@@ -34,7 +34,7 @@ pub struct WorkerLinks {
     await_workers_until: Time,
     /// Each worker's latest probe, until no block of the stream is left waiting.
     probes: BTreeMap<LinkId, u64>,
-    /// How many fetches and requests for fingerprints each worker has that the sender has yet to end.
+    /// How many fetches and checks of labels each worker has that the sender has yet to end.
     open_requests: BTreeMap<LinkId, usize>,
     report_counts_at: Time,
 }
@@ -114,10 +114,10 @@ impl WorkerLinks {
                     None => Heard::Answer(FromRelay::Fetched { number }),
                 };
             }
-            ToRelay::AskFingerprints { number, samples } => {
+            ToRelay::CheckLabels { number, claims } => {
                 return match self.open_request(link, number) {
-                    Some(id) => Heard::Request(Event::AskFingerprints { id, samples }),
-                    None => Heard::Answer(FromRelay::Fingerprints { number, fingerprints: Vec::new() }),
+                    Some(id) => Heard::Request(Event::CheckLabels { id, claims }),
+                    None => Heard::Answer(FromRelay::LabelsChecked { number, verdict: None }),
                 };
             }
             ToRelay::Repair(request) => {

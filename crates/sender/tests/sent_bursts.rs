@@ -111,7 +111,7 @@ impl TaskPool for AtOnce {
         task.run(&mut self.encoder);
         let tasks = &mut *self.tasks.borrow_mut();
         match (&task, &mut tasks.held_plans, &mut tasks.held_batches) {
-            (Task::Plan(_), Some(held), _) | (Task::Encode(_) | Task::Fingerprint(_), _, Some(held)) => {
+            (Task::Plan(_), Some(held), _) | (Task::Encode(_) | Task::CheckLabels(_), _, Some(held)) => {
                 held.push(task)
             }
             _ => tasks.finished.push_back(task),
@@ -147,6 +147,7 @@ impl Rig {
         let pool = AtOnce { encoder: Encoder::new(corpus.clone(), Incarnation(1)), tasks: Rc::clone(&tasks) };
         let (sizes, memory) = (SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES), Memory { bytes: u64::MAX });
         let config = SenderConfig {
+            secret: [1; 32],
             job: None,
             identity,
             masters: vec!["m0".into()],
@@ -406,18 +407,18 @@ fn a_replaced_worker_does_not_take_its_name_back() {
 }
 
 #[test]
-fn a_sender_whose_manifest_hangs_answers_with_no_fingerprints() {
+fn a_sender_whose_manifest_hangs_answers_with_no_verdict() {
     let ((mut rig, hello), worker) = (called_by_workers(), LinkId(99));
     rig.tasks.borrow_mut().held_batches = Some(Vec::new());
     rig.tell(worker, &hello(1));
-    rig.tell(worker, &ToRelay::AskFingerprints { number: 1, samples: vec![0] });
+    rig.tell(worker, &ToRelay::CheckLabels { number: 1, claims: Vec::new() });
     assert_eq!(rig.wait(29).1, None);
 
     for _ in 0..3 {
         rig.now += Duration::from_secs(1);
         rig.obey_all([Order::Alive]);
     }
-    let none = message::encode(&FromRelay::Fingerprints { number: 1, fingerprints: Vec::new() });
+    let none = message::encode(&FromRelay::LabelsChecked { number: 1, verdict: None });
     assert!(rig.out.actions.contains(&Action::Send { link: worker, head: none, tail: Default::default() }));
     assert!(rig.wait(1).1.is_some_and(|it| it.contains("no read of the manifest")));
 }

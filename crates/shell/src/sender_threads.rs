@@ -1,4 +1,4 @@
-//! A sender's threads: one that plans, several that encode, and a few that look up fingerprints.
+//! A sender's threads: one that plans, several that encode, and a few that check labels.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -12,7 +12,7 @@ use reshuffle_sender::{Batch, Encoder, PlanTask, Task, TaskPool};
 
 /// At 100 ms a request, this keeps 5 Gbit/s coming from an object store.
 const LEAD_BYTES: u64 = 64 << 20;
-const MOST_FINGERPRINT_THREADS: usize = 8;
+const MOST_LABEL_THREADS: usize = 8;
 
 /// Planning has a thread of its own, so that fetches and repairs never wait behind a long plan.
 ///
@@ -23,7 +23,7 @@ pub struct SenderThreads {
     lead_bytes: u64,
     to_plan: Sender<Box<PlanTask>>,
     to_encode: Sender<Box<Batch>>,
-    to_fingerprint: Sender<Task>,
+    to_check: Sender<Task>,
     finished: Receiver<Task>,
 }
 
@@ -42,8 +42,8 @@ impl SenderThreads {
                 encode(&mut encoder, batch, &again)
             });
         }
-        let (to_fingerprint, lookups) = unbounded();
-        for _ in 0..encoders.min(MOST_FINGERPRINT_THREADS) {
+        let (to_check, lookups) = unbounded();
+        for _ in 0..encoders.min(MOST_LABEL_THREADS) {
             let mut encoder = encoder.clone();
             spawn(lookups.clone(), done.clone(), waker.clone(), move |mut task: Task| {
                 task.run(&mut encoder);
@@ -51,7 +51,7 @@ impl SenderThreads {
             });
         }
         let lead_bytes = if encoder.reads_ahead() { LEAD_BYTES } else { 0 };
-        Self { encoder: encoder.clone(), encoders, lead_bytes, to_plan, to_encode, to_fingerprint, finished }
+        Self { encoder: encoder.clone(), encoders, lead_bytes, to_plan, to_encode, to_check, finished }
     }
 }
 
@@ -102,7 +102,7 @@ impl TaskPool for SenderThreads {
         match task {
             Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),
             Task::Encode(batch) => self.to_encode.send(batch).expect("the encoders outlive the pool"),
-            Task::Fingerprint(_) => self.to_fingerprint.send(task).expect("the threads outlive the pool"),
+            Task::CheckLabels(_) => self.to_check.send(task).expect("the threads outlive the pool"),
         }
     }
 

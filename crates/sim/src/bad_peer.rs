@@ -46,11 +46,16 @@ impl World {
                 self.network.stall(from.other(), self.now + Duration::from_secs(3));
                 return Some(body);
             }
-            (_, FromPeer::Blocks(lengths)) => {
-                let blocks = lengths.iter().flat_map(|&length| tail.split_off(..length as usize));
-                let blocks: Vec<_> =
-                    blocks.flat_map(|block| forged(block, misconduct, &mut self.random)).collect();
-                (FromPeer::Blocks(blocks.iter().map(|block| block.len() as u32).collect()), blocks.concat())
+            (_, FromPeer::Blocks(listed)) => {
+                let (mut forged_list, mut blocks) = (Vec::new(), Vec::new());
+                for (length, voucher) in listed {
+                    let block = tail.split_off(..length as usize).expect("nodes send what they list");
+                    for block in forged(block, misconduct, &mut self.random) {
+                        forged_list.push((block.len() as u32, voucher));
+                        blocks.extend(block);
+                    }
+                }
+                (FromPeer::Blocks(forged_list), blocks)
             }
             _ => return Some(body),
         };

@@ -61,6 +61,7 @@ impl Scenario {
     pub fn sender_config(&self, identity: Identity) -> SenderConfig {
         let (masters, sizes) = (self.master_addresses(), self.spec.sizes.clone());
         SenderConfig {
+            secret: [1; 32],
             job: self.job.clone(),
             identity,
             masters,

@@ -117,7 +117,15 @@ impl Victim {
     fn sender(sizes: SizeProfile, spec: JobSpec) -> Self {
         let (identity, masters) =
             (Identity { name: "s0".into(), incarnation: Incarnation(1) }, vec!["m0".into()]);
-        let config = SenderConfig { job: None, identity, masters, corpus: [0; 32], sizes, memory: MEMORY };
+        let config = SenderConfig {
+            secret: [1; 32],
+            job: None,
+            identity,
+            masters,
+            corpus: [0; 32],
+            sizes,
+            memory: MEMORY,
+        };
         let pool = Inline(Encoder::new(Arc::new(Zeros), Incarnation(1)), VecDeque::new());
         Self::welcomed(Box::new(Sender::new(config, Box::new(pool))), spec)
     }

@@ -160,7 +160,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::DiskIsBusy
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
-        | ToRelay::AskFingerprints { .. }
+        | ToRelay::CheckLabels { .. }
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,
         ToRelay::Ping => USE_RELAY,
     }

@@ -29,3 +29,4 @@ pub mod repair;
 mod shared_link;
 pub mod status;
 pub mod version;
+pub mod voucher;

@@ -6,7 +6,7 @@
 //! Receipt ->
 //! ```
 //!
-//! Neither trusts the other. A block is used only if its label has the fingerprint that a sender gave for it.
+//! Neither trusts the other. A block is used only once a sender has [checked its label](crate::voucher).
 
 use reshuffle_agreement::newtype;
 use reshuffle_plan::{JobId, SampleId};
@@ -15,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use crate::{
     message::{DecodeError, Message, at_most, read_compact, write_compact},
     version,
+    voucher::Voucher,
 };
 
 pub const MAX_REQUEST_SAMPLES: usize = 1024;
 /// A worker turns further callers away.
 pub const MAX_CALLERS: usize = 32;
 /// A caller may have so many `Send`s unanswered.
-pub const MAX_OPEN_REQUESTS: usize = 2;
+pub const MAX_OPEN_REQUESTS: usize = 4;
 /// A `Send` names samples of at most so many bytes together, or else just one.
 pub const MAX_REQUEST_BYTES: u64 = 1 << 20;
 
@@ -57,8 +58,8 @@ pub enum FromPeer {
     Welcome { needs_receipts: bool },
     /// The owner has too many callers, and hangs up.
     Busy,
-    /// Its tail is plain [blocks](crate::block) of these lengths. Samples that the owner lacks are left out.
-    Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<u32>),
+    /// Its tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that the owner lacks are left out.
+    Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<(u32, Voucher)>),
 }
 
 /// The only kind of message on a node's link to its own listener: where workers can dial it, or why they cannot.

@@ -2,7 +2,7 @@
 //! Under multicast and peers there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
-use reshuffle_plan::{Fingerprint, JobId, Membership, SampleId};
+use reshuffle_plan::{JobId, Membership, SampleId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
@@ -15,10 +15,10 @@ use crate::{
     multicast::Announcement,
     repair::RepairRequest,
     version::{self, HEADER_MARK},
+    voucher::{Claim, MAX_CLAIMS, Verdict, Voucher},
 };
 
 pub const MAX_FETCH_SAMPLES: usize = 1024;
-pub const MAX_FINGERPRINTS: usize = 4096;
 pub const MAX_ANNOUNCEMENTS: usize = 256;
 /// A worker says `Consumed` after so many bytes.
 pub const ACK_BYTES: u64 = 256 << 10;
@@ -59,11 +59,11 @@ pub enum ToRelay {
     /// From a worker, a few times a second while it does not read because its disk has fallen behind.
     DiskIsBusy,
 
-    /// From a worker that copies these samples from its peers, to a sender. Always answered by `Fingerprints`.
-    AskFingerprints {
+    /// From a worker to a sender: what its peers have said. Always answered by `LabelsChecked`.
+    CheckLabels {
         number: u64,
-        #[serde(deserialize_with = "at_most::<_, _, MAX_FINGERPRINTS>")]
-        samples: Vec<SampleId>,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_CLAIMS>")]
+        claims: Vec<Claim>,
     },
 }
 
@@ -179,12 +179,10 @@ pub enum FromRelay {
     /// From a multicast sender: blocks that it has sent to this worker. Their bytes count towards `Consumed`.
     Announced(#[serde(deserialize_with = "at_most::<_, _, MAX_ANNOUNCEMENTS>")] Vec<Announcement>),
 
-    /// From a sender: one for each sample that was asked about, in order, or none if it is too busy.
-    Fingerprints {
-        number: u64,
-        #[serde(deserialize_with = "at_most::<_, _, MAX_FINGERPRINTS>")]
-        fingerprints: Vec<Fingerprint>,
-    },
+    /// From a sender, with no verdict if it is too busy.
+    LabelsChecked { number: u64, verdict: Option<Verdict> },
+    /// From a sender under peers, for samples that it has sent to this worker.
+    Vouchers(#[serde(deserialize_with = "at_most::<_, _, MAX_CLAIMS>")] Vec<(SampleId, Voucher)>),
 }
 
 impl Message for FromRelay {

@@ -364,7 +364,8 @@ impl Worker {
             out,
         );
 
-        let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
+        let vouchers = &mut self.receiver.transport.vouchers;
+        let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = state.cache_mode();
@@ -456,6 +457,7 @@ impl Machine for Worker {
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
         self.master.receive_part(now, link);
         self.receiver.transport.receive_part(now, link, bytes, out);
+        self.receiver.peers.receive_part(link, bytes);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {

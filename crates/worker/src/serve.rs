@@ -20,12 +20,13 @@ use reshuffle_wire::{
 
 use super::{
     cache::SampleCache,
+    receive::Vouchers,
     tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
 };
 
 /// A caller that has no use for its place for this long loses it. If it lives, it dials again.
 pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
-const IDLE_BUFFER_BYTES: usize = 8 << 20;
+const IDLE_BUFFER_BYTES: usize = 24 << 20;
 
 pub struct PeerServer {
     /// Absent until a master has named this transport.
@@ -160,6 +161,7 @@ impl PeerServer {
         now: Time,
         exchange: Option<ExchangeId>,
         cache: &mut SampleCache,
+        vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -177,7 +179,7 @@ impl PeerServer {
             }
             stays
         });
-        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, pool)).flatten();
+        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten();
         cache.set_is_being_read(self.reads > 0);
         due_at
     }
@@ -192,7 +194,13 @@ impl PeerServer {
         mem::take(&mut self.has_turn) || !cache.is_moving()
     }
 
-    fn begin_reads(&mut self, now: Time, cache: &SampleCache, pool: &mut dyn DiskPool) -> Option<Time> {
+    fn begin_reads(
+        &mut self,
+        now: Time,
+        cache: &SampleCache,
+        vouchers: &mut Vouchers,
+        pool: &mut dyn DiskPool,
+    ) -> Option<Time> {
         while self.reads < MOST_SERVES {
             let waiting = self
                 .callers
@@ -207,7 +215,9 @@ impl PeerServer {
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            pool.submit(Task::Serve(ServeTask { caller: link, labels, stripe, buffers }));
+            let has_stripes = |sample| cache.store().size_of(sample) > Some(MAX_PAYLOAD_BYTES);
+            let vouchers = samples.into_iter().map(|it| (it, vouchers.give(it, has_stripes(it)))).collect();
+            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None
     }

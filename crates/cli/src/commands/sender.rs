@@ -67,8 +67,16 @@ pub fn run(args: Args) -> Result<()> {
     let reader = reshuffle_corpus::open(&corpus.location, manifest, &corpus.staging_path())?;
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
-    let config =
-        SenderConfig { job, masters, corpus: reader.digest(), sizes, memory: host::memory(), identity };
+    let secret = network.security().voucher_secret();
+    let config = SenderConfig {
+        secret,
+        job,
+        masters,
+        corpus: reader.digest(),
+        sizes,
+        memory: host::memory(),
+        identity,
+    };
     let pool =
         SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool));

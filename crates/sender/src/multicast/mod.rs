@@ -287,7 +287,7 @@ impl Transport for MulticastTransport {
                 }
                 self.greet(now, link, name, out);
             }
-            Heard::Malformed | Heard::Request(Event::AskFingerprints { .. }) => self.hang_up(now, link, out),
+            Heard::Malformed | Heard::Request(Event::CheckLabels { .. }) => self.hang_up(now, link, out),
             Heard::Request(event) => {
                 if let Event::Repair { request, .. } = &event {
                     self.rate.count_lost(link, request.block.number, request.missing.len());

@@ -40,6 +40,7 @@ pub struct Credentials {
     role: Role,
     part: PathBuf,
     pub(super) sealer: Sealer,
+    pub(super) voucher_secret: [u8; 32],
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
 }
@@ -116,11 +117,19 @@ impl Credentials {
         let certificate = read(part, CERTIFICATE).map_err(unusable)?;
         let key: PrivateKeyDer = read(part, KEY).map_err(unusable)?;
         let sealer = Sealer::new(key.secret_der());
+        let voucher_secret = blake3::derive_key("reshuffle: a sender's vouchers", key.secret_der());
         let role = role_in(&certificate)
             .ok_or_else(|| unusable("they name no role, as those of earlier versions did not".into()))?;
         let (client, server) = configure(authority, certificate, key)
             .map_err(|error| unusable(format!("its files do not belong together ({error})")))?;
-        Ok(Self { role, part: part.to_owned(), sealer, client: client.into(), server: server.into() })
+        Ok(Self {
+            role,
+            part: part.to_owned(),
+            sealer,
+            voucher_secret,
+            client: client.into(),
+            server: server.into(),
+        })
     }
 }
 

@@ -78,6 +78,14 @@ impl Security {
         }
     }
 
+    /// For a sender. All of a job's senders have the same. Without credentials anybody may act as one anyway.
+    pub fn voucher_secret(&self) -> [u8; 32] {
+        match self {
+            Self::Mutual(credentials) => credentials.voucher_secret,
+            Self::Loopback | Self::Insecure => [0; 32],
+        }
+    }
+
     /// Checks a message against the role that its caller has proved. Links with no caller pass: a dialled
     /// link's peer was checked in the handshake, and a plain link has no roles.
     pub(crate) fn check(&self, caller: Option<Role>, body: &[u8]) -> Result<(), Forbidden> {

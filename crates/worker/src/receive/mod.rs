@@ -17,6 +17,7 @@ mod peers;
 #[cfg(test)]
 mod tests;
 mod upstream;
+mod vouchers;
 
 use std::ops::Range;
 
@@ -24,6 +25,7 @@ use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
+pub use self::vouchers::Vouchers;
 use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
 use super::cache::{Mark, SampleCache};
@@ -151,7 +153,7 @@ impl Receiver {
             self.stream = next;
         }
         let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
-        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache));
+        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache, out));
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);

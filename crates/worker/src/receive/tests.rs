@@ -305,7 +305,7 @@ fn a_listed_relay_that_never_answers_is_named() {
 }
 
 #[test]
-fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
+fn labels_that_one_sender_does_not_check_are_shown_to_another() {
     let (rig, mut senders, out) = (&mut awaiting_sample_0(100), Upstream::new(), &mut Outbox::default());
     let listed = (0..2)
         .map(Incarnation)
@@ -320,9 +320,9 @@ fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
         tell(&mut senders, LinkId(link), FromRelay::Probed { number: 0 });
     }
     let asked = [(); 3].map(|()| {
-        let number = senders.ask_fingerprints(vec![0], out);
+        let number = senders.check_labels(Vec::new(), out);
         let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was asked") };
-        tell(&mut senders, link, FromRelay::Fingerprints { number, fingerprints: Vec::new() });
+        tell(&mut senders, link, FromRelay::LabelsChecked { number, verdict: None });
         link.0
     });
     assert_eq!(asked, [1, 2, 1]);

@@ -7,13 +7,12 @@
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
 //!
 //! Under multicast the links go to the senders, which answer as relays do. They only announce the stream's blocks,
-//! whose frames come by way of `multicast`. Under peers they go to the senders too, and also bring fingerprints.
+//! whose frames come by way of `multicast`. Under peers they go to the senders too, which also check labels.
 
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Outbox, Time, fruitless::Fruitless, machine::ms, relay_links::RelayLinks};
-use reshuffle_plan::{Fingerprint, SampleId};
 use reshuffle_wire::{
     access::Role,
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
@@ -21,9 +20,13 @@ use reshuffle_wire::{
     message::{self, DecodeError, Malformed},
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
+    voucher::{Claim, Verdict},
 };
 
-use super::multicast::{DatagramStream, GroupMember};
+use super::{
+    Vouchers,
+    multicast::{DatagramStream, GroupMember},
+};
 use crate::cache::SampleCache;
 
 const SAY_BUSY_EVERY: Duration = ms(200);
@@ -42,6 +45,7 @@ pub enum Probe {
 }
 
 pub struct Upstream {
+    pub vouchers: Vouchers,
     links: RelayLinks<Connection>,
     last_request: RequestId,
     early_start: Option<EarlyStart>,
@@ -70,8 +74,8 @@ struct Connection {
     /// As `consumed_bytes` was when there last were none.
     consumed_before_fetches: u64,
     fruitless: Fruitless,
-    /// The last request for fingerprints, with its answer once that has come.
-    fingerprints: Option<(RequestId, Option<Vec<Fingerprint>>)>,
+    /// The last request to check labels, with its answer once that has come.
+    label_check: Option<(RequestId, Option<Option<Verdict>>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +96,7 @@ impl Request {
 impl Upstream {
     pub fn new() -> Self {
         Self {
+            vouchers: Vouchers::default(),
             links: RelayLinks::default(),
             last_request: 0,
             early_start: None,
@@ -233,24 +238,24 @@ impl Upstream {
         id
     }
 
-    /// There must be a sender: see [`Self::can_fetch`]. The first sample picks it, so that all get equally many.
-    pub fn ask_fingerprints(&mut self, samples: Vec<SampleId>, out: &mut Outbox) -> RequestId {
+    /// There must be a sender: see [`Self::can_fetch`]. The worker's name picks it, so one that is paused holds up only some.
+    pub fn check_labels(&mut self, claims: Vec<Claim>, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, senders) = (self.last_request, self.links.confirmed().count());
         let mut links: Vec<_> = self.links.confirmed().collect();
-        links.rotate_left(samples[0] as usize % senders);
+        links.rotate_left(self.first_turn % senders);
         let link = links.into_iter().min_by_key(|it| it.state.fruitless.rank(id)).expect("there is a sender");
-        link.state.fingerprints = Some((id, None));
-        out.send(link.id, &ToRelay::AskFingerprints { number: id, samples });
+        link.state.label_check = Some((id, None));
+        out.send(link.id, &ToRelay::CheckLabels { number: id, claims });
         id
     }
 
-    /// Absent while the answer may still come. It is empty if its sender has gone.
-    pub fn take_fingerprints(&mut self, id: RequestId) -> Option<Vec<Fingerprint>> {
-        let mut requests = self.links.confirmed().filter_map(|link| link.state.fingerprints.as_mut());
+    /// Absent while the answer may still come. It has no verdict if its sender was busy or has gone.
+    pub fn take_verdict(&mut self, id: RequestId) -> Option<Option<Verdict>> {
+        let mut requests = self.links.confirmed().filter_map(|link| link.state.label_check.as_mut());
         requests
             .find(|(asked, _)| *asked == id)
-            .map_or(Some(Vec::new()), |(_, answer)| answer.as_mut().map(mem::take))
+            .map_or(Some(None), |(_, answer)| answer.as_mut().map(mem::take))
     }
 
     /// `Consumed` only paces the relay. It says nothing of what is on the disk.
@@ -263,7 +268,7 @@ impl Upstream {
         out: &mut Outbox,
     ) {
         let Some(connection) = self.links.heard(now, link) else { return };
-        if let Err(error) = connection.receive(now, body, self.member.as_mut(), cache) {
+        if let Err(error) = connection.receive(now, body, self.member.as_mut(), &mut self.vouchers, cache) {
             tracing::warn!(%error, "hung up on a relay");
             out.close(link);
             self.links.closed(now, link);
@@ -304,7 +309,7 @@ impl Upstream {
         self.links.poll(now, out, hello, |it| {
             it.probes.iter().any(Option::is_some)
                 || !it.fetches.is_empty()
-                || matches!(it.fingerprints, Some((_, None)))
+                || matches!(it.label_check, Some((_, None)))
         });
         let mut ended: Vec<_> = self.links.take_lost().into_iter().flat_map(|it| it.fetches).collect();
         if now >= self.list_is_whole_at {
@@ -341,6 +346,7 @@ impl Connection {
         now: Time,
         body: &[u8],
         member: Option<&mut GroupMember>,
+        vouchers: &mut Vouchers,
         cache: &mut SampleCache,
     ) -> Result<(), DecodeError> {
         match message::decode_head(body)? {
@@ -378,13 +384,16 @@ impl Connection {
             (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
             (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probes.iter_mut().flatten()),
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
-            (FromRelay::Fingerprints { number, fingerprints }, _) => {
-                if let Some((_, answer)) = self.fingerprints.as_mut().filter(|(asked, _)| *asked == number) {
-                    if fingerprints.is_empty() {
+            (FromRelay::LabelsChecked { number, verdict }, _) => {
+                if let Some((_, answer)) = self.label_check.as_mut().filter(|(asked, _)| *asked == number) {
+                    if verdict.is_none() {
                         self.fruitless = Fruitless::at(number);
                     }
-                    *answer = Some(fingerprints);
+                    *answer = Some(verdict);
                 }
+            }
+            (FromRelay::Vouchers(given), _) => {
+                given.into_iter().for_each(|(sample, voucher)| vouchers.keep(sample, voucher, cache.plan()));
             }
             _ => return Err(Malformed("message from a relay").into()),
         }

@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use reshuffle_node::LinkId;
+use reshuffle_plan::SampleId;
 use reshuffle_store::{Disk, tasks::LabelTask};
-use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool};
+use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher::Voucher};
+use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
 pub struct ServeTask {
     pub caller: LinkId,
     pub labels: LabelTask,
+    pub vouchers: Vec<(SampleId, Voucher)>,
     pub stripe: u32,
     pub buffers: Pool,
 }
@@ -24,29 +27,37 @@ impl ServeTask {
     /// Leaves out what cannot be read. The caller then turns to a sender.
     pub fn run(self, disk: &dyn Disk) -> Served {
         let (mut heads, mut to_read) = (Vec::new(), Vec::new());
+        let vouchers = FxHashMap::from_iter(self.vouchers);
         for (label, read) in self.labels.run(disk) {
+            let voucher = vouchers.get(&label.sample).copied().unwrap_or_default();
             let header = Header::new(vec![label], smallvec![1], self.stripe);
             if header.stripe < header.stripes() {
                 let start = heads.len();
                 header.write(&mut heads);
-                to_read.push((start..heads.len(), header.span(0).start, header.payload_bytes(), read));
+                to_read.push((
+                    start..heads.len(),
+                    header.span(0).start,
+                    header.payload_bytes(),
+                    read,
+                    voucher,
+                ));
             }
         }
-        let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, _)| bytes).sum();
-        let (mut buffer, mut lengths, mut end) =
+        let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, ..)| bytes).sum();
+        let (mut buffer, mut listed, mut end) =
             (self.buffers.take(heads.len() + payload_bytes), Vec::new(), 0);
-        for (head, offset, bytes, read) in to_read {
+        for (head, offset, bytes, read, voucher) in to_read {
             let length = head.len() + bytes;
             let (into_head, into_payload) = buffer[end..end + length].split_at_mut(head.len());
             into_head.copy_from_slice(&heads[head]);
             if read.run(disk, offset, into_payload).is_ok() {
-                lengths.push(length as u32);
+                listed.push((length as u32, voucher));
                 end += length;
             }
         }
         Served {
             caller: self.caller,
-            head: message::encode_head(&FromPeer::Blocks(lengths), end).into(),
+            head: message::encode_head(&FromPeer::Blocks(listed), end).into(),
             blocks: self.buffers.share(buffer).slice(..end),
         }
     }

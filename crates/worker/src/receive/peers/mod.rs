@@ -3,18 +3,18 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `wanted` | the samples, and the fingerprints that judge them |
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
 //! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
+//! | `quarantine` | what has come, until a sender has checked its labels |
 //! | this one | whom to visit next, and how much to ask for at once |
 
 mod owner;
+mod quarantine;
 mod speeds;
 #[cfg(test)]
 mod tests;
 mod visit;
-mod wanted;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -33,9 +33,9 @@ use reshuffle_wire::{
 
 use self::{
     owner::Owner,
+    quarantine::Quarantine,
     speeds::Speeds,
-    visit::{Answer, Heard, Obstacle, Visit},
-    wanted::WantedList,
+    visit::{Heard, Visit},
 };
 use super::upstream::Upstream;
 use crate::{
@@ -50,7 +50,10 @@ const MOST_VISITS: usize = MAX_CALLERS / 2;
 /// An owner that lags by this much no longer keeps others from their turn.
 const PASSED_OVER_AFTER: Duration = ms(1000);
 /// What may be on its way from the owners that keep up.
-const WINDOW_BYTES: u64 = 8 << 20;
+const WINDOW_BYTES: u64 = 16 << 20;
+/// Two requests at once keep an owner busy, unless it is so fast that its reads and ours take as long as the network.
+const USUAL_DEPTH: usize = 2;
+const FAST_BYTES_PER_SECOND: f64 = 1e8;
 /// Under a cap, a request is no longer than this, so that the cap holds over short spans too.
 const REQUEST_TAKES: Duration = ms(20);
 /// An owner keeps up if each answer takes no longer than this, plus its bytes at that rate.
@@ -75,14 +78,13 @@ pub struct PeerTransport {
 struct Exchange {
     job: JobId,
     plan: Arc<ExchangePlan>,
-    wanted: WantedList,
     /// The owners that are not being visited, in their order.
     waiting: VecDeque<Owner>,
     /// The round that goes first.
     first_round: usize,
     visits: BTreeMap<LinkId, Visit>,
     speeds: Speeds,
-    unwritten: VecDeque<Answer>,
+    quarantine: Quarantine,
     /// Blocks before this came under an earlier plan, and take room that nobody has counted.
     begun_at: Mark,
     /// As of the last poll.
@@ -146,7 +148,7 @@ impl PeerTransport {
     ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        match visit.receive(body, &exchange.wanted, cache) {
+        match visit.receive(body, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
             Ok(Heard::Busy) => {
                 out.close(link);
@@ -157,16 +159,25 @@ impl PeerTransport {
             Ok(Heard::Answer(answer)) => {
                 self.received_bytes += body.len() as u64;
                 self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
-                let due = time_for(answer.genuine_bytes, &exchange.plan, &self.pacer);
+                let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
-                exchange.speeds.of(&visit.owner.name).bytes += answer.genuine_bytes;
-                exchange.unwritten.push_back(answer);
+                exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
+                exchange.quarantine.push(answer);
             }
             Err(_) => {
                 tracing::debug!(owner = visit.owner.name, "a peer broke the protocol");
                 out.close(link);
                 self.closed(now, link);
             }
+        }
+    }
+
+    /// So many bytes of a message have come on this link.
+    pub fn receive_part(&mut self, link: LinkId, bytes: usize) {
+        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
+            && let Some(visit) = visits.get(&link)
+        {
+            speeds.count_part(&visit.owner.name, bytes as u64);
         }
     }
 
@@ -181,12 +192,27 @@ impl PeerTransport {
 
     /// Leaves to the senders the last samples of a slow owner, about so many `bytes`. The owner goes on from the first,
     /// so each side gives what it can, and senders that are slower still get little to do.
-    pub fn take_from_a_slow_owner(&mut self, bytes: u64, cache: &mut SampleCache) -> Vec<SampleId> {
-        let Some(Exchange { visits, speeds, wanted, .. }) = &mut self.exchange else { return Vec::new() };
-        let mut owners =
-            visits.values_mut().map(|visit| &mut visit.owner).filter(|it| it.has_unbegun_samples());
-        let slow = owners.find(|owner| speeds.is_slow(&owner.name));
-        slow.map_or_else(Vec::new, |owner| owner.give_up_last(bytes, wanted, cache))
+    pub fn take_from_a_slow_owner(
+        &mut self,
+        bytes: u64,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) -> Vec<SampleId> {
+        let Some(Exchange { visits, speeds, waiting, .. }) = &mut self.exchange else { return Vec::new() };
+        let mut is_slow = |visit: &Visit| speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache));
+        if let Some(visit) = visits.values_mut().find(|it| it.owner.has_unbegun_samples() && is_slow(it)) {
+            return visit.owner.give_up_last(bytes, cache);
+        }
+        // Its last answers can take seconds too. It gets their receipts in another visit.
+        let last = visits.extract_if(.., |_, it| it.awaits_its_last_samples() && is_slow(it)).next();
+        let Some((link, visit)) = last else { return Vec::new() };
+        out.close(link);
+        let (mut owner, mut samples) = (visit.end(), Vec::new());
+        while owner.has_unbegun_samples() {
+            samples.extend(owner.give_up_last(u64::MAX, cache));
+        }
+        waiting.push_front(owner);
+        samples
     }
 
     /// The room that is promised to what has been asked for and is not yet written.
@@ -198,7 +224,7 @@ impl PeerTransport {
     pub fn is_idle(&self) -> bool {
         self.exchange.as_ref().is_none_or(|exchange| {
             let is_idle = |visit: &Visit| !visit.awaits_owner() && visit.owner.receipts.is_empty();
-            exchange.unwritten.is_empty() && exchange.visits.values().all(is_idle)
+            exchange.quarantine.is_empty() && exchange.visits.values().all(is_idle)
         })
     }
 
@@ -228,12 +254,7 @@ impl PeerTransport {
         out: &mut Outbox,
     ) -> Option<Time> {
         let exchange = self.exchange.as_mut()?;
-        exchange.wanted.poll(now, senders, out);
-        while let Some(answer) = exchange.unwritten.pop_front_if(|answer| cache.has_written(answer.mark)) {
-            for sample in answer.ended {
-                cache.stop_awaiting(sample);
-            }
-        }
+        exchange.quarantine.release(now, cache, senders);
         exchange.end_visits(now, &self.pacer, cache, out);
         exchange.lacks_room = false;
         if cache.has_written(exchange.begun_at) {
@@ -243,25 +264,25 @@ impl PeerTransport {
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.sync_soon();
         }
+        let are_coming = exchange.visits.values().any(Visit::awaits_owner);
+        let ask_at = exchange.quarantine.ask(now, are_coming, senders, out);
         let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
-        visits_at.chain([self.pacer.free_at()]).filter(|&at| at > now).min()
+        visits_at.chain([self.pacer.free_at()]).chain(ask_at).filter(|&at| at > now).min()
     }
 }
 
 impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
-        let mut wanted = WantedList::default();
-        let waiting = plan.sources.iter().map(|source| Owner::new(source, &mut wanted, cache)).collect();
-        let (visits, speeds, unwritten) = Default::default();
+        let waiting = plan.sources.iter().map(|source| Owner::new(source, cache)).collect();
+        let (visits, speeds, quarantine) = Default::default();
         Self {
             job,
             plan,
-            wanted,
             waiting,
             first_round: 0,
             visits,
             speeds,
-            unwritten,
+            quarantine,
             begun_at: cache.mark(),
             lacks_room: false,
             polled_at: now,
@@ -270,7 +291,7 @@ impl Exchange {
 
     fn reserved_bytes(&self) -> u64 {
         let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
-        asked.chain(self.unwritten.iter().map(|answer| answer.room_bytes)).fold(0, u64::saturating_add)
+        asked.fold(self.quarantine.room_bytes(), u64::saturating_add)
     }
 
     /// Counts the owners' lag, sends receipts, and ends the visits that are over or lag too far.
@@ -281,12 +302,20 @@ impl Exchange {
             // While the cache is full, it is we who do not read.
             if visit.awaits_owner() && !cache.backlog_is_full() {
                 visit.owner.lag += waited;
-                speed.awaited += waited;
+                speed.wait(waited);
             }
             if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
                 speed.visited += waited;
             }
-            visit.send_receipts(cache, out);
+            let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
+            visit.depth =
+                if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
+            visit.send_receipts(&self.quarantine, cache, out);
+        }
+        if !cache.backlog_is_full() {
+            let awaited = self.visits.values().filter(|visit| visit.awaits_owner());
+            let are_the_last = self.waiting.iter().all(|owner| owner.parts.is_empty());
+            self.speeds.wait_for_all(waited, awaited.map(|visit| &*visit.owner.name), are_the_last);
         }
         let ends = |_: &_, visit: &mut Visit| {
             visit.is_over()
@@ -315,17 +344,17 @@ impl Exchange {
         visits.sort_by_key(|visit| visit.asked_at);
         for _ in 0..MAX_OPEN_REQUESTS {
             for visit in visits.iter_mut().filter(|visit| visit.can_ask()) {
-                if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || cache.backlog_is_full() {
+                let is_full = cache.backlog_is_full() || self.quarantine.is_full();
+                if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || is_full {
                     return;
                 }
-                if let Some(request) = visit.ask(most_bytes, reserved_bytes, &self.wanted, cache, out) {
+                if let Some(request) = visit.ask(most_bytes, reserved_bytes, cache, out) {
                     pacer.charge(now, request.bytes);
                     open_bytes += request.bytes;
                     reserved_bytes = reserved_bytes.saturating_add(request.room_bytes);
                     visit.asked_at = now;
                 } else {
-                    self.lacks_room |=
-                        obstacle(&visit.owner, &self.wanted, cache, reserved_bytes) == Some(Obstacle::Room);
+                    self.lacks_room |= lacks_room(&visit.owner, cache, reserved_bytes);
                 }
             }
         }
@@ -345,8 +374,8 @@ impl Exchange {
             && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
             && let Some(next) = self.next_in_line(now)
         {
-            if let Some(obstacle) = obstacle(&self.waiting[next], &self.wanted, cache, reserved_bytes) {
-                self.lacks_room |= obstacle == Obstacle::Room;
+            if lacks_room(&self.waiting[next], cache, reserved_bytes) {
+                self.lacks_room = true;
                 break;
             }
             self.visit(now, next, addresses, cache, out);
@@ -404,7 +433,7 @@ impl Exchange {
             mem::take(&mut self.waiting).into_iter().partition(|it| it.name == name);
         self.waiting = others;
         for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
-            cache.stop_awaiting(self.wanted.sample(part.index));
+            cache.stop_awaiting(part.sample);
         }
     }
 
@@ -422,13 +451,8 @@ impl Exchange {
     }
 }
 
-fn obstacle(
-    owner: &Owner,
-    wanted: &WantedList,
-    cache: &SampleCache,
-    reserved_bytes: u64,
-) -> Option<Obstacle> {
-    owner.parts.front()?.obstacle(wanted, cache, reserved_bytes)
+fn lacks_room(owner: &Owner, cache: &SampleCache, reserved_bytes: u64) -> bool {
+    owner.parts.front().is_some_and(|part| part.lacks_room(cache, reserved_bytes))
 }
 
 /// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.

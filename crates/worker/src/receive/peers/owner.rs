@@ -12,7 +12,7 @@ use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SampleId;
 use reshuffle_wire::peer::MAX_REQUEST_SAMPLES;
 
-use super::wanted::{Index, WantedList};
+use super::quarantine::AnswerNumber;
 use crate::{
     cache::{Mark, SampleCache},
     tasks::Source,
@@ -43,28 +43,35 @@ pub struct Owner {
 /// One block's worth of a sample. That a sample has further stripes is learnt from its first.
 #[derive(Clone, Copy)]
 pub struct Part {
-    pub index: Index,
+    pub sample: SampleId,
     pub stripe: u32,
     pub is_last: bool,
 }
 
 /// It may be sent once the cache has synced up to the mark.
 pub struct Receipt {
+    /// The answer that it is for, until the cache has that. The mark is set then.
+    pub in_quarantine: Option<AnswerNumber>,
     pub mark: Mark,
     pub samples: Vec<SampleId>,
     pub bytes: u64,
 }
 
 impl Owner {
-    /// Awaits its missing samples, and adds them to `wanted`. It is owed receipts for those that are held already.
-    pub fn new(source: &Source, wanted: &mut WantedList, cache: &mut SampleCache) -> Self {
+    /// Awaits its missing samples. It is owed receipts for those that are held already.
+    pub fn new(source: &Source, cache: &mut SampleCache) -> Self {
         let (missing, held): (Vec<_>, Vec<_>) =
             source.samples.iter().partition(|&&it| !cache.plan().holds(it));
         for &sample in &missing {
             cache.await_from_peer(sample);
         }
-        let part = |sample| Part { index: wanted.push(sample), stripe: 0, is_last: true };
-        let receipt = |samples: &[_]| Receipt { mark: cache.mark(), samples: samples.to_vec(), bytes: 0 };
+        let part = |sample| Part { sample, stripe: 0, is_last: true };
+        let receipt = |samples: &[_]| Receipt {
+            in_quarantine: None,
+            mark: cache.mark(),
+            samples: samples.to_vec(),
+            bytes: 0,
+        };
         Self {
             name: source.name.clone(),
             round: source.round,
@@ -108,23 +115,23 @@ impl Owner {
 
     /// Stops awaiting its last samples, about so many `bytes`, and returns them. It gets a receipt all the same, or
     /// it would keep them, and have no room for its own slice.
-    pub fn give_up_last(
-        &mut self,
-        bytes: u64,
-        wanted: &WantedList,
-        cache: &mut SampleCache,
-    ) -> Vec<SampleId> {
+    pub fn give_up_last(&mut self, bytes: u64, cache: &mut SampleCache) -> Vec<SampleId> {
         let (mut samples, mut given_up_bytes) = (Vec::new(), 0);
         while given_up_bytes < bytes
             && samples.len() < MAX_REQUEST_SAMPLES
             && let Some(part) = self.parts.pop_back_if(|part| part.stripe == 0)
         {
-            let sample = wanted.sample(part.index);
+            let sample = part.sample;
             cache.stop_awaiting(sample);
             given_up_bytes += cache.sizes().bounds(sample).1;
             samples.push(sample);
         }
-        self.receipts.push_back(Receipt { mark: cache.mark(), samples: samples.clone(), bytes: 0 });
+        self.receipts.push_back(Receipt {
+            in_quarantine: None,
+            mark: cache.mark(),
+            samples: samples.clone(),
+            bytes: 0,
+        });
         samples
     }
 

@@ -1,43 +1,132 @@
-//! How fast each last owner has been in one exchange, to tell one that is far slower than most.
+//! How fast each last owner has been in one exchange, to tell those that senders should help.
 //!
-//! The measure is relative, so a job that is evenly slow, or capped, has no slow owner. It also errs towards the
+//! All measures are relative, so a job that is evenly slow, or capped, has no slow owner. They also err towards the
 //! owner: the usual speed counts the waits for our own cap and disk, and the suspect's does not.
+//!
+//! Healthy owners differ severalfold, by how many callers each has just then. So while other owners keep our port busy,
+//! only one that is *far* slower than the median gets help. One that is less slow gets it in the *tail*, when our port
+//! stands mostly idle for want of other owners.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::machine::ms;
 
-/// An owner is slow while we have waited for it so many times as long as the median owner takes for the same bytes.
-/// Healthy owners differ severalfold, by how many callers each has just then.
-const SLOWER_BY: f64 = 8.0;
-/// A shorter wait says little, and costs little.
+const FAR_SLOWER_BY: f64 = 8.0;
+const SLOWER_IN_THE_TAIL_BY: f64 = 1.25;
+/// In the tail, the owners that are left give together less than this part of what we took in before.
+const TAIL_INTAKE: f64 = 0.4;
+const TAIL_AFTER: Duration = ms(400);
+/// An owner that is paused or restarting says nothing, and is waited for. One is *trickling* if its bytes have come in so
+/// many ticks, and can be judged at once.
 const JUDGED_AFTER: Duration = ms(8000);
+const TRICKLES_AFTER_TICKS: u32 = 3;
+const TICK: Duration = ms(200);
+/// Help is not worth the link's bytes for an owner that will be done within this time, or this part of the exchange so far.
+const MAY_BE_LATE_BY: Duration = ms(500);
+const MAY_BE_LATE_BY_PART: f64 = 0.05;
+/// The time constant of an owner's recent rate.
+const RECENT: Duration = ms(500);
 
 #[derive(Default)]
-pub struct Speeds(BTreeMap<String, Speed>);
+pub struct Speeds {
+    owners: BTreeMap<String, Speed>,
+    /// From all owners, and the time for which any was awaited.
+    bytes: u64,
+    awaited: Duration,
+    /// The last stretch of that in which our intake was as low as in the tail.
+    starved: Duration,
+}
 
 #[derive(Default)]
 pub struct Speed {
-    pub bytes: u64,
+    bytes: u64,
+    /// Of the answer that is on its way in. They are among `bytes`.
+    arriving_bytes: u64,
     /// The time for which it was its turn to speak.
-    pub awaited: Duration,
+    awaited: Duration,
     /// That, and the time for which it was ours to ask for more, and we had room.
     pub visited: Duration,
+    /// Exponentially weighted sums, over the time for which it was awaited.
+    recent_bytes: f64,
+    recent_s: f64,
+    ticks: u32,
+    /// As `awaited` was at the last of those.
+    ticked_at: Duration,
     was_slow: bool,
+}
+
+impl Speed {
+    pub fn wait(&mut self, waited: Duration) {
+        let kept = (-waited.div_duration_f64(RECENT)).exp();
+        self.awaited += waited;
+        (self.recent_bytes, self.recent_s) =
+            (self.recent_bytes * kept, self.recent_s * kept + waited.as_secs_f64());
+    }
+
+    fn count_arrived(&mut self, answer_bytes: u64) {
+        let earlier = std::mem::replace(&mut self.arriving_bytes, answer_bytes);
+        self.bytes = self.bytes - earlier + answer_bytes;
+        self.recent_bytes += answer_bytes.saturating_sub(earlier) as f64;
+        if answer_bytes > earlier && self.awaited >= self.ticked_at + TICK {
+            (self.ticks, self.ticked_at) = (self.ticks + 1, self.awaited);
+        }
+    }
+
+    fn recent_bytes_a_second(&self) -> f64 {
+        self.recent_bytes / self.recent_s.max(f64::EPSILON)
+    }
 }
 
 impl Speeds {
     pub fn of(&mut self, owner: &str) -> &mut Speed {
-        if !self.0.contains_key(owner) {
-            self.0.insert(owner.to_owned(), Speed::default());
+        if !self.owners.contains_key(owner) {
+            self.owners.insert(owner.to_owned(), Speed::default());
         }
-        self.0.get_mut(owner).expect("it is there now")
+        self.owners.get_mut(owner).expect("it is there now")
     }
 
-    pub fn is_slow(&mut self, owner: &str) -> bool {
-        let &mut Speed { bytes, awaited, .. } = self.of(owner);
-        let is_behind = |usual_s: f64| awaited.as_secs_f64() > SLOWER_BY * usual_s * bytes as f64;
-        let is_slow = awaited > JUDGED_AFTER && self.median_seconds_a_byte().is_some_and(is_behind);
+    /// So much has come of the owner's next answer.
+    pub fn count_part(&mut self, owner: &str, bytes: u64) {
+        self.of(owner).count_arrived(bytes);
+    }
+
+    pub fn count_answer(&mut self, owner: &str, bytes: u64) {
+        self.bytes += bytes;
+        let speed = self.of(owner);
+        speed.count_arrived(bytes);
+        speed.arriving_bytes = 0;
+    }
+
+    pub fn recent_bytes_a_second(&self, owner: &str) -> f64 {
+        self.owners.get(owner).map_or(0.0, Speed::recent_bytes_a_second)
+    }
+
+    /// Counts time for which we waited for these owners. They `are_the_last` if no other could be asked.
+    pub fn wait_for_all<'a>(
+        &mut self,
+        waited: Duration,
+        owners: impl Iterator<Item = &'a str>,
+        are_the_last: bool,
+    ) {
+        let Some(intake) = owners.map(|owner| self.recent_bytes_a_second(owner)).reduce(|a, b| a + b) else {
+            return;
+        };
+        self.awaited += waited;
+        let is_starved =
+            are_the_last && intake * self.awaited.as_secs_f64() < TAIL_INTAKE * self.bytes as f64;
+        self.starved = if is_starved { self.starved + waited } else { Duration::ZERO };
+    }
+
+    /// Whether senders should help with the `owed_bytes` that this owner has yet to give.
+    pub fn is_slow(&mut self, owner: &str, owed_bytes: u64) -> bool {
+        let Some(speed) = self.owners.get(owner) else { return false };
+        let slack = MAY_BE_LATE_BY.max(self.awaited.mul_f64(MAY_BE_LATE_BY_PART));
+        let left_bytes = owed_bytes.saturating_sub(speed.arriving_bytes) as f64;
+        let factor = if self.starved >= TAIL_AFTER { SLOWER_IN_THE_TAIL_BY } else { FAR_SLOWER_BY };
+        let is_behind = |usual_s: f64| speed.awaited.as_secs_f64() > factor * usual_s * speed.bytes as f64;
+        let is_slow = (speed.ticks >= TRICKLES_AFTER_TICKS || speed.awaited > JUDGED_AFTER)
+            && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
+            && self.median_seconds_a_byte().is_some_and(is_behind);
         if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {
             tracing::warn!(
                 "worker {owner} is far slower than the others; senders will help with its samples"
@@ -48,7 +137,7 @@ impl Speeds {
 
     /// Of two in the middle, the quicker.
     fn median_seconds_a_byte(&self) -> Option<f64> {
-        let heard = self.0.values().filter(|speed| speed.bytes > 0);
+        let heard = self.owners.values().filter(|speed| speed.bytes > 0);
         let mut all = Vec::from_iter(heard.map(|speed| speed.visited.as_secs_f64() / speed.bytes as f64));
         let middle = all.len().checked_sub(1)? / 2;
         Some(*all.select_nth_unstable_by(middle, f64::total_cmp).1)

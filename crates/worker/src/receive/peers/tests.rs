@@ -8,6 +8,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     peer::{ExchangeId, FromPeer},
     relay::{FromRelay, ToRelay},
+    voucher::VoucherKey,
 };
 
 use super::*;
@@ -86,10 +87,12 @@ fn copy_despite(
             match action {
                 Action::Send { link, head, .. } if link == sender => {
                     match message::decode(&head[LENGTH_BYTES..]) {
-                        Ok(ToRelay::AskFingerprints { number, samples }) => {
-                            let fingerprints =
-                                samples.iter().map(|&id| sample(id, size).0.fingerprint()).collect();
-                            taker.hear(now, &FromRelay::Fingerprints { number, fingerprints }, rig);
+                        Ok(ToRelay::CheckLabels { number, claims }) => {
+                            let verdict = Some(
+                                VoucherKey::new(&[1; 32], &[2; 32])
+                                    .judge(&claims, |id| Some(sample(id, size).0)),
+                            );
+                            taker.hear(now, &FromRelay::LabelsChecked { number, verdict }, rig);
                         }
                         other => assert!(!matches!(other, Ok(ToRelay::Fetch { .. })), "a fetch at {now:?}"),
                     }
@@ -105,7 +108,7 @@ fn copy_despite(
                 _ => {}
             }
         }
-        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut tasks, &mut served);
+        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut Default::default(), &mut tasks, &mut served);
         for task in tasks {
             let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
             server.finish(now, done, &mut served);

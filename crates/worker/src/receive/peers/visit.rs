@@ -1,22 +1,22 @@
-//! One connection to a last owner: asking for its samples, checking its labels, and sending it receipts.
+//! One connection to a last owner: asking for its samples, reading its answers, and sending it receipts.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Outbox, Time};
-use reshuffle_plan::SampleId;
 use reshuffle_wire::{
     block::{Header, MAX_PAYLOAD_BYTES},
     message::{self, Malformed},
-    peer::{FromPeer, MAX_OPEN_REQUESTS, MAX_REQUEST_SAMPLES, ToPeer},
+    peer::{FromPeer, MAX_REQUEST_SAMPLES, ToPeer},
+    voucher::{Claim, Voucher},
 };
 
 use super::{
     owner::{Owner, Part, Receipt},
-    wanted::WantedList,
+    quarantine::{Answer, AnswerNumber, Quarantine},
 };
 use crate::{
-    cache::{Mark, SampleCache},
+    cache::SampleCache,
     serve::IDLE_CALLER_STAYS,
     tasks::{ArrivedBlock, BlockBytes},
 };
@@ -24,6 +24,8 @@ use crate::{
 pub struct Visit {
     pub owner: Owner,
     pub asked_at: Time,
+    /// How many requests may be unanswered.
+    pub depth: usize,
     began_at: Time,
     link: LinkId,
     phase: Phase,
@@ -49,18 +51,6 @@ pub struct Request {
     pub room_bytes: u64,
 }
 
-/// An answer that the cache has yet to get through.
-pub struct Answer {
-    pub mark: Mark,
-    /// Of these samples no more will come, whether or not they came whole.
-    pub ended: Vec<SampleId>,
-    /// These two are its request's.
-    pub asked_bytes: u64,
-    pub room_bytes: u64,
-    /// Of the blocks that were what we had asked for.
-    pub genuine_bytes: u64,
-}
-
 /// What a message from the owner comes to.
 pub enum Heard {
     Welcome,
@@ -69,29 +59,19 @@ pub enum Heard {
     Answer(Answer),
 }
 
-/// Why the next part cannot be asked for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Obstacle {
-    Fingerprint,
-    Room,
-}
-
 impl Part {
     /// `reserved_bytes` is the room of all that has been asked for and is not yet written.
-    pub fn obstacle(self, wanted: &WantedList, cache: &SampleCache, reserved_bytes: u64) -> Option<Obstacle> {
-        let sample = wanted.sample(self.index);
-        if wanted.fingerprint(self.index).is_none() {
-            return Some(Obstacle::Fingerprint);
-        }
-        let needs_room = self.stripe == 0 && cache.plan().awaits(sample);
-        (needs_room && !cache.plan().may_fetch(sample, reserved_bytes)).then_some(Obstacle::Room)
+    pub fn lacks_room(self, cache: &SampleCache, reserved_bytes: u64) -> bool {
+        self.stripe == 0
+            && cache.plan().awaits(self.sample)
+            && !cache.plan().may_fetch(self.sample, reserved_bytes)
     }
 }
 
 impl Visit {
     pub fn new(now: Time, owner: Owner, link: LinkId) -> Self {
         let (phase, requests) = (Phase::Greeting, VecDeque::new());
-        Self { owner, asked_at: Time::ZERO, began_at: now, link, phase, requests }
+        Self { owner, asked_at: Time::ZERO, depth: 1, began_at: now, link, phase, requests }
     }
 
     /// Whether the owner had reason to hang up, as we had no use for our place.
@@ -118,10 +98,21 @@ impl Visit {
         self.requests.iter()
     }
 
+    /// About how much the owner has yet to give, if its samples are like the next.
+    pub fn owed_bytes(&self, cache: &SampleCache) -> u64 {
+        let next = self.owner.parts.front();
+        let each = next.map_or(0, |part| cache.sizes().bounds(part.sample).1.min(MAX_PAYLOAD_BYTES));
+        self.requests.iter().map(|request| request.bytes).sum::<u64>() + each * self.owner.parts.len() as u64
+    }
+
+    /// Whether all that is left has been asked for, and is whole samples.
+    pub fn awaits_its_last_samples(&self) -> bool {
+        let mut firsts = self.requests.iter().flat_map(|request| request.parts.first());
+        self.owner.parts.is_empty() && !self.requests.is_empty() && firsts.all(|part| part.stripe == 0)
+    }
+
     pub fn can_ask(&self) -> bool {
-        self.phase != Phase::Greeting
-            && self.requests.len() < MAX_OPEN_REQUESTS
-            && !self.owner.parts.is_empty()
+        self.phase != Phase::Greeting && self.requests.len() < self.depth && !self.owner.parts.is_empty()
     }
 
     /// Asks for the next parts, up to `most_bytes` unless the first alone is more. Absent if the first cannot be.
@@ -129,16 +120,15 @@ impl Visit {
         &mut self,
         most_bytes: u64,
         reserved_bytes: u64,
-        wanted: &WantedList,
         cache: &SampleCache,
         out: &mut Outbox,
     ) -> Option<&Request> {
         let mut request = Request::default();
         while let Some(&part) = self.owner.parts.front()
             && request.parts.len() < MAX_REQUEST_SAMPLES
-            && part.obstacle(wanted, cache, reserved_bytes + request.room_bytes).is_none()
+            && !part.lacks_room(cache, reserved_bytes + request.room_bytes)
         {
-            let size = cache.sizes().bounds(wanted.sample(part.index)).1;
+            let size = cache.sizes().bounds(part.sample).1;
             let bytes = request.bytes + size.min(MAX_PAYLOAD_BYTES);
             if request.parts.first().is_some_and(|first| first.stripe != part.stripe || bytes > most_bytes) {
                 break;
@@ -148,18 +138,18 @@ impl Visit {
             request.parts.extend(self.owner.parts.pop_front());
         }
         let stripe = request.parts.first()?.stripe;
-        let samples = request.parts.iter().map(|part| wanted.sample(part.index)).collect();
+        let samples = request.parts.iter().map(|part| part.sample).collect();
         out.send(self.link, &ToPeer::Send { samples, stripe });
         self.requests.push_back(request);
         self.requests.back()
     }
 
-    /// Takes a message from the owner. After an error the visit must end.
+    /// Takes a message from the owner, which gets `number` if it is an answer. After an error the visit must end.
     pub fn receive(
         &mut self,
         body: &Bytes,
-        wanted: &WantedList,
-        cache: &mut SampleCache,
+        number: AnswerNumber,
+        cache: &SampleCache,
     ) -> Result<Heard, Malformed> {
         match message::decode_head(body).map_err(|_| Malformed("message from a peer"))? {
             (FromPeer::Welcome { needs_receipts }, []) if self.phase == Phase::Greeting => {
@@ -167,75 +157,82 @@ impl Visit {
                 Ok(Heard::Welcome)
             }
             (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
-            (FromPeer::Blocks(lengths), tail)
-                if lengths.iter().map(|&it| it as usize).sum::<usize>() == tail.len() =>
+            (FromPeer::Blocks(listed), tail)
+                if listed.iter().map(|&(length, _)| length as usize).sum::<usize>() == tail.len() =>
             {
                 let request = self.requests.pop_front().ok_or(Malformed("answer"))?;
                 let mut tail = body.slice_ref(tail);
-                let blocks = lengths.into_iter().map(|length| tail.split_to(length as usize));
-                Ok(Heard::Answer(self.take_blocks(request, blocks, wanted, cache)))
+                let blocks =
+                    listed.into_iter().map(|(length, voucher)| (tail.split_to(length as usize), voucher));
+                let answer = self.take_blocks(request, blocks, number, cache);
+                Ok(Heard::Answer(Answer { message_bytes: body.len() as u64, ..answer }))
             }
             _ => Err(Malformed("message from a peer")),
         }
     }
 
-    /// Gives the cache each block whose label a sender has vouched for. The cache holds its bytes against that.
+    /// Keeps each block that claims to be what was asked for.
     fn take_blocks(
         &mut self,
         request: Request,
-        blocks: impl Iterator<Item = Bytes>,
-        wanted: &WantedList,
-        cache: &mut SampleCache,
+        blocks: impl Iterator<Item = (Bytes, Voucher)>,
+        number: AnswerNumber,
+        cache: &SampleCache,
     ) -> Answer {
         let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
-        parts.sort_unstable_by_key(|part| wanted.sample(part.index));
-        let (mut has_come, mut genuine_bytes) = (vec![false; parts.len()], 0);
-        for bytes in blocks {
+        parts.sort_unstable_by_key(|part| part.sample);
+        let (mut has_come, mut block_bytes) = (vec![false; parts.len()], 0);
+        let mut kept = Vec::with_capacity(parts.len());
+        for (bytes, voucher) in blocks {
             let Ok((header, payload_start)) = Header::parse(&bytes) else { continue };
             let ([label], [1]) = (&header.labels[..], &header.packets[..]) else { continue };
-            let Ok(at) = parts.binary_search_by_key(&label.sample, |part| wanted.sample(part.index)) else {
+            let Ok(at) = parts.binary_search_by_key(&label.sample, |part| part.sample) else {
                 continue;
             };
             let (part, stripes) = (&mut parts[at], header.stripes());
-            if has_come[at]
-                || header.stripe != part.stripe
-                || wanted.fingerprint(part.index) != Some(label.fingerprint())
-            {
+            let (least, most) = cache.sizes().bounds(label.sample);
+            if has_come[at] || header.stripe != part.stripe || !(least..=most).contains(&label.size) {
                 tracing::debug!(owner = self.owner.name, sample = label.sample, "a peer sent a wrong label");
                 continue;
             }
             if part.stripe == 0 && stripes > 1 {
                 part.is_last = false;
-                let index = part.index;
+                let sample = part.sample;
                 self.owner.put_first((1..stripes).map(|stripe| Part {
-                    index,
+                    sample,
                     stripe,
                     is_last: stripe + 1 == stripes,
                 }));
             }
-            (has_come[at], genuine_bytes) = (true, genuine_bytes + bytes.len() as u64);
-            // It refuses only a size that the manifest does not have.
-            _ = cache.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Plain(bytes), payload_start });
+            (has_come[at], block_bytes) = (true, block_bytes + bytes.len() as u64);
+            let claim = Claim::new(label, voucher);
+            kept.push((claim, ArrivedBlock { header, bytes: BlockBytes::Plain(bytes), payload_start }));
         }
-        let ended: Vec<_> =
-            parts.iter().filter(|part| part.is_last).map(|it| wanted.sample(it.index)).collect();
+        let ended: Vec<_> = parts.iter().filter(|part| part.is_last).map(|it| it.sample).collect();
         if !ended.is_empty() {
             self.owner.receipts.push_back(Receipt {
+                in_quarantine: Some(number),
                 mark: cache.mark(),
                 samples: ended.clone(),
-                bytes: genuine_bytes,
+                bytes: block_bytes,
             });
         }
-        Answer { mark: cache.mark(), ended, asked_bytes, room_bytes, genuine_bytes }
+        Answer { blocks: kept, ended, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
     }
 
     /// Sends the receipts for all that is durable.
-    pub fn send_receipts(&mut self, cache: &SampleCache, out: &mut Outbox) {
+    pub fn send_receipts(&mut self, quarantine: &Quarantine, cache: &SampleCache, out: &mut Outbox) {
         match self.phase {
             Phase::Greeting => {}
             Phase::Welcomed { needs_receipts: false } => self.owner.receipts.clear(),
             Phase::Welcomed { needs_receipts: true } => {
-                while let Some(receipt) = self.owner.receipts.pop_front_if(|it| cache.has_synced(it.mark)) {
+                for receipt in &mut self.owner.receipts {
+                    if receipt.in_quarantine.take_if(|answer| quarantine.has_released(*answer)).is_some() {
+                        receipt.mark = cache.mark();
+                    }
+                }
+                let is_due = |it: &mut Receipt| it.in_quarantine.is_none() && cache.has_synced(it.mark);
+                while let Some(receipt) = self.owner.receipts.pop_front_if(is_due) {
                     out.send(self.link, &ToPeer::Receipt(receipt.samples));
                 }
             }

@@ -1,0 +1,40 @@
+//! The [vouchers](reshuffle_wire::voucher) that a worker passes on with its samples.
+//!
+//! They are kept only in memory, since one that is lost costs a sender one lookup and nothing else.
+
+use reshuffle_plan::{DiskPlan, SampleId};
+use reshuffle_wire::voucher::Voucher;
+use rustc_hash::FxHashMap;
+
+/// Many small tables grow without a long pause, and their keys need only 32 bits.
+const TABLES: u64 = 251;
+
+#[derive(Default)]
+pub struct Vouchers {
+    /// Empty until the first voucher comes.
+    tables: Vec<FxHashMap<u32, Voucher>>,
+}
+
+impl Vouchers {
+    /// Before a table grows, it forgets the samples that `plan` neither holds nor wants.
+    pub fn keep(&mut self, sample: SampleId, voucher: Voucher, plan: &DiskPlan) {
+        self.tables.resize_with(TABLES as usize, FxHashMap::default);
+        let Some((table, key)) = self.place_of(sample) else { return };
+        if table.len() == table.capacity() {
+            let sample_of = |key| u64::from(key) * TABLES + sample % TABLES;
+            table.retain(|&key, _| plan.holds(sample_of(key)) || plan.wants(sample_of(key)));
+            table.reserve(table.len() / 4);
+        }
+        table.insert(key, voucher);
+    }
+
+    /// A sample is passed on once, so its voucher goes with it, unless it `stays` for further stripes.
+    pub fn give(&mut self, sample: SampleId, stays: bool) -> Voucher {
+        let Some((table, key)) = self.place_of(sample) else { return Voucher::default() };
+        if stays { table.get(&key).copied() } else { table.remove(&key) }.unwrap_or_default()
+    }
+
+    fn place_of(&mut self, sample: SampleId) -> Option<(&mut FxHashMap<u32, Voucher>, u32)> {
+        self.tables.get_mut((sample % TABLES) as usize).zip(u32::try_from(sample / TABLES).ok())
+    }
+}
