@@ -300,7 +300,8 @@ impl Relay {
         let is_hindered =
             self.senders.is_empty() || (!is_idle && self.workers.is_congested(now, self.job_relays));
         if is_hindered && now >= self.report_hindered_at {
-            self.master.send(&ToMaster::CannotUseRate, out);
+            let cause = if self.senders.is_empty() { ToMaster::HasNoSender } else { ToMaster::CannotUseRate };
+            self.master.send(&cause, out);
             self.report_hindered_at = now + REPORT_HINDERED_EVERY;
         }
         is_hindered.then_some(self.report_hindered_at)

@@ -166,8 +166,12 @@ fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
 }
 
 fn reports_hindered(out: &mut Outbox) -> bool {
-    let hindered = message::encode(&ToMaster::CannotUseRate);
-    out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == hindered))
+    reports(&ToMaster::CannotUseRate, out)
+}
+
+fn reports(message: &ToMaster, out: &mut Outbox) -> bool {
+    let report = message::encode(message);
+    out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == report))
 }
 
 #[test]
@@ -175,13 +179,13 @@ fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
     let (mut relay, mut now, out) = (relay(), Time::ZERO, &mut Outbox::default());
     while now < ms(1000) {
         let wake = relay.poll(now, out);
-        assert!(reports_hindered(out) || now < relay.report_hindered_at);
+        assert!(reports(&ToMaster::HasNoSender, out) || now < relay.report_hindered_at);
         assert!(wake <= now + REPORT_HINDERED_EVERY);
         now = wake;
     }
     relay.senders.add(now, SENDER, Incarnation(2));
     relay.poll(now + REPORT_HINDERED_EVERY, out);
-    assert!(!reports_hindered(out));
+    assert!(relay.report_hindered_at <= now + REPORT_HINDERED_EVERY && !reports(&ToMaster::HasNoSender, out));
 }
 
 #[test]

@@ -137,7 +137,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Sent { .. }
         | ToMaster::SenderTallies(_)
         | ToMaster::NextPage => ACT_AS_SENDER,
-        ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
+        ToMaster::Tallies(_) | ToMaster::CannotUseRate | ToMaster::HasNoSender => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::Init
         | ToMaster::ExcuseLedgers { .. }

@@ -120,9 +120,10 @@ pub enum ToMaster {
     },
     /// A worker's answer to `Ping`.
     Pong { number: u64 },
-    /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long, or
-    /// no sender reaches it.
+    /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long.
     CannotUseRate,
+    /// Said again and again while no sender reaches a relay.
+    HasNoSender,
     /// A worker's answer to a `Ballot`.
     Vote(FromHolder),
     /// From a node that looks for a better master. Answered by `Standing`.

@@ -1,5 +1,6 @@
 //! Dividing the cap among the relays. One that cannot pass on all of its share would leave that much of the
-//! link idle, so it yields some to the others, and wins it back slowly while it keeps up.
+//! link idle, so it yields some to the others, and wins it back slowly while it keeps up. One that no sender reaches
+//! yields at once, and has its share back as soon as one does, since that says nothing of its speed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,6 +11,8 @@ const WHEN_HINDERED: f64 = 0.93;
 const OTHERWISE: f64 = 1.01;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
+/// A relay says twice in each weighing that it has no sender.
+const UNFED_FOR_WEIGHINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct RelayRates {
@@ -22,11 +25,13 @@ struct Weight {
     weight: f64,
     /// Since the last weighing.
     was_hindered: bool,
+    /// For so many more weighings it is taken to have no sender.
+    unfed_for: u32,
 }
 
 impl RelayRates {
     pub fn join(&mut self, relay: LinkId) {
-        self.relays.insert(relay, Weight { weight: 1.0, was_hindered: false });
+        self.relays.insert(relay, Weight { weight: 1.0, was_hindered: false, unfed_for: 0 });
     }
 
     pub fn leave(&mut self, relay: LinkId) {
@@ -46,6 +51,12 @@ impl RelayRates {
         }
     }
 
+    pub fn unfed(&mut self, relay: LinkId) {
+        if let Some(claim) = self.relays.get_mut(&relay) {
+            claim.unfed_for = UNFED_FOR_WEIGHINGS;
+        }
+    }
+
     /// Moves rate away from the relays that were hindered since the last call.
     /// If all are hindered the cause lies elsewhere, and the shares stay as they are.
     pub fn weigh(&mut self, now: Time) {
@@ -56,6 +67,7 @@ impl RelayRates {
         for claim in self.relays.values_mut() {
             let factor = if std::mem::take(&mut claim.was_hindered) { WHEN_HINDERED } else { OTHERWISE };
             claim.weight = (claim.weight * factor).min(1.0);
+            claim.unfed_for = claim.unfed_for.saturating_sub(1);
         }
         let greatest = self.relays.values().map(|claim| claim.weight).fold(0.0, f64::max);
         for claim in self.relays.values_mut() {
@@ -66,7 +78,8 @@ impl RelayRates {
     /// The relay's part of the cap.
     /// Together they are never more than the cap.
     pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
-        let parts = |claim: &Weight| (claim.weight * 1024.0) as u128;
+        let weight = |claim: &Weight| if claim.unfed_for > 0 { LEAST_WEIGHT } else { claim.weight };
+        let parts = |claim| (weight(claim) * 1024.0) as u128;
         let all: u128 = self.relays.values().map(parts).sum();
         self.relays.get(&relay).map_or(0, |claim| (u128::from(cap) * parts(claim) / all) as u64)
     }
@@ -98,6 +111,19 @@ mod tests {
         for abilities in [[300, 1500, 1500, 1500], [1600, 800, 900, 1100], [1000, 2000, 500, 1000]] {
             assert!(carried(&mut shares, abilities) >= CAP * 98 / 100, "{abilities:?}");
         }
+    }
+
+    #[test]
+    fn a_relay_has_its_share_back_soon_after_a_sender_returns() {
+        let mut shares = RelayRates::default();
+        (0..2).for_each(|relay| shares.join(LinkId(relay)));
+        for _ in 0..50 {
+            shares.unfed(LinkId(0));
+            shares.weigh(shares.weigh_at);
+            assert_eq!(shares.of(LinkId(0), CAP), CAP / 9);
+        }
+        (0..2).for_each(|_| shares.weigh(shares.weigh_at));
+        assert_eq!(shares.of(LinkId(0), CAP), CAP / 2);
     }
 
     #[test]

@@ -203,6 +203,7 @@ impl Director {
             }
 
             (ToMaster::CannotUseRate, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
+            (ToMaster::HasNoSender, NodeKind::Relay { .. }) => self.relay_rates.unfed(link),
             _ => {}
         }
     }

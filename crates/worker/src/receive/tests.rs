@@ -86,6 +86,20 @@ fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
 }
 
 #[test]
+fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
+    for awaited in [&[][..], &[0]] {
+        let rig = &mut awaiting_sample_0(100);
+        let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+        let reading = Reading { early_start: Some(EarlyStart::Released), awaited, ..Reading::default() };
+        assert!(receiver.fetches_while(reading, Time::ZERO, rig).is_empty());
+        receiver.turn(ms(1000), rig, out);
+        let ping =
+            Action::Send { link: RELAY, head: message::encode(&ToRelay::Ping), tail: Default::default() };
+        assert_eq!(out.actions.contains(&ping), !awaited.is_empty());
+    }
+}
+
+#[test]
 fn fetches_grow_while_the_round_trip_is_the_limit() {
     let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
     let (mut receiver, mut now, mut each_round_trip) = (Receiver::connected(rig), Time::ZERO, Vec::new());

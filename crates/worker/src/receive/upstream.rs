@@ -49,6 +49,8 @@ pub struct Upstream {
     links: RelayLinks<Connection>,
     last_request: RequestId,
     early_start: Option<EarlyStart>,
+    /// A read waits for the stream, so quiet links are pinged: one may have been reset without our hearing of it.
+    pub is_read_waiting: bool,
     ended_on_purpose_up_to: RequestId,
     /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
     first_turn: usize,
@@ -100,6 +102,7 @@ impl Upstream {
             links: RelayLinks::default(),
             last_request: 0,
             early_start: None,
+            is_read_waiting: false,
             ended_on_purpose_up_to: 0,
             first_turn: 0,
             member: None,
@@ -307,7 +310,8 @@ impl Upstream {
             member.join_if_due(now, out);
         }
         self.links.poll(now, out, hello, |it| {
-            it.probes.iter().any(Option::is_some)
+            self.is_read_waiting
+                || it.probes.iter().any(Option::is_some)
                 || !it.fetches.is_empty()
                 || matches!(it.label_check, Some((_, None)))
         });
