@@ -132,10 +132,10 @@ impl Checks {
         self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
     }
 
-    /// Its samples must have been placed in this round.
+    /// A sample of it that has no hash yet must be [checked on arrival](Self::check_arrival).
     pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) {
         for (sample, offset) in write.samples().filter(|&(sample, _)| contents.plan.is_in_slice(sample)) {
-            self.slice.file(sample, offset, self.trust.round());
+            self.slice.file(sample, offset, contents.store.verified_in(sample).unwrap_or(self.trust.round()));
         }
     }
 
