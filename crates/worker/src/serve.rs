@@ -161,7 +161,7 @@ impl PeerServer {
         now: Time,
         exchange: Option<ExchangeId>,
         cache: &mut SampleCache,
-        vouchers: &mut Vouchers,
+        vouchers: &Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -198,7 +198,7 @@ impl PeerServer {
         &mut self,
         now: Time,
         cache: &SampleCache,
-        vouchers: &mut Vouchers,
+        vouchers: &Vouchers,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
         while self.reads < MOST_SERVES {
@@ -215,8 +215,7 @@ impl PeerServer {
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            let has_stripes = |sample| cache.store().size_of(sample) > Some(MAX_PAYLOAD_BYTES);
-            let vouchers = samples.into_iter().map(|it| (it, vouchers.give(it, has_stripes(it)))).collect();
+            let vouchers = samples.into_iter().filter_map(|it| Some((it, vouchers.of(it)?))).collect();
             pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None

@@ -19,22 +19,22 @@ impl Vouchers {
     /// Before a table grows, it forgets the samples that `plan` neither holds nor wants.
     pub fn keep(&mut self, sample: SampleId, voucher: Voucher, plan: &DiskPlan) {
         self.tables.resize_with(TABLES as usize, FxHashMap::default);
-        let Some((table, key)) = self.place_of(sample) else { return };
+        let Some((table, key)) = place_of(sample) else { return };
+        let table = &mut self.tables[table];
         if table.len() == table.capacity() {
             let sample_of = |key| u64::from(key) * TABLES + sample % TABLES;
             table.retain(|&key, _| plan.holds(sample_of(key)) || plan.wants(sample_of(key)));
-            table.reserve(table.len() / 4);
+            table.reserve(table.len() / 2);
         }
         table.insert(key, voucher);
     }
 
-    /// A sample is passed on once, so its voucher goes with it, unless it `stays` for further stripes.
-    pub fn give(&mut self, sample: SampleId, stays: bool) -> Voucher {
-        let Some((table, key)) = self.place_of(sample) else { return Voucher::default() };
-        if stays { table.get(&key).copied() } else { table.remove(&key) }.unwrap_or_default()
+    pub fn of(&self, sample: SampleId) -> Option<Voucher> {
+        let (table, key) = place_of(sample)?;
+        self.tables.get(table)?.get(&key).copied()
     }
+}
 
-    fn place_of(&mut self, sample: SampleId) -> Option<(&mut FxHashMap<u32, Voucher>, u32)> {
-        self.tables.get_mut((sample % TABLES) as usize).zip(u32::try_from(sample / TABLES).ok())
-    }
+fn place_of(sample: SampleId) -> Option<(usize, u32)> {
+    Some(((sample % TABLES) as usize, u32::try_from(sample / TABLES).ok()?))
 }

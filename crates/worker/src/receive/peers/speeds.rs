@@ -12,8 +12,8 @@ use std::{collections::BTreeMap, time::Duration};
 use reshuffle_node::machine::ms;
 
 const FAR_SLOWER_BY: f64 = 8.0;
-const SLOWER_IN_THE_TAIL_BY: f64 = 1.25;
-/// In the tail, the owners that are left give together less than this part of what we took in before.
+const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
+/// In the tail, half of the owners are done, and the rest give together less than this part of what we took in before.
 const TAIL_INTAKE: f64 = 0.4;
 const TAIL_AFTER: Duration = ms(400);
 /// An owner that is paused or restarting says nothing, and is waited for. One is *trickling* if its bytes have come in so
@@ -108,12 +108,12 @@ impl Speeds {
         owners: impl Iterator<Item = &'a str>,
         are_the_last: bool,
     ) {
-        let Some(intake) = owners.map(|owner| self.recent_bytes_a_second(owner)).reduce(|a, b| a + b) else {
-            return;
-        };
+        let rates = owners.map(|owner| (1, self.recent_bytes_a_second(owner)));
+        let Some((count, intake)) = rates.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) else { return };
         self.awaited += waited;
-        let is_starved =
-            are_the_last && intake * self.awaited.as_secs_f64() < TAIL_INTAKE * self.bytes as f64;
+        let is_starved = are_the_last
+            && 2 * count <= self.owners.len()
+            && intake * self.awaited.as_secs_f64() < TAIL_INTAKE * self.bytes as f64;
         self.starved = if is_starved { self.starved + waited } else { Duration::ZERO };
     }
 
