@@ -8,6 +8,7 @@ use reshuffle_wire::{
     access::Role,
     frame::Incarnation,
     message::{self, Message},
+    pool::Buffer,
 };
 use smallvec::SmallVec;
 
@@ -29,6 +30,11 @@ pub struct Identity {
 pub trait Machine {
     /// A message without its length. A link that a peer opened is first heard of this way.
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox);
+
+    /// As [`Self::receive`], for a machine that would change the message in place.
+    fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
+        self.receive(now, link, body.share(), out);
+    }
 
     /// As [`Self::receive`], from a caller at the address that [`Action::Listen`] gave. A worker must not take that
     /// for one of its trainers.

@@ -60,7 +60,7 @@ impl Connection {
 mod tests {
     use bytes::Bytes;
     use mio::net::UnixStream;
-    use reshuffle_wire::message::LENGTH_BYTES;
+    use reshuffle_wire::{message::LENGTH_BYTES, pool::Buffer};
 
     use super::*;
     use crate::incoming::Buffers;
@@ -75,7 +75,7 @@ mod tests {
         now: Time,
         budget: usize,
         buffers: &mut Buffers,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<()> {
         end.reader.read(now, &**end.stream.as_ref().unwrap(), budget, buffers);
         end.reader.take_messages(messages)

@@ -2,10 +2,10 @@
 
 use std::io::{self, ErrorKind};
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use reshuffle_wire::{
     message::{LENGTH_BYTES, body_length},
-    pool::Pool,
+    pool::{Buffer, Pool},
 };
 
 use crate::stream::{Stream, is_not_ready};
@@ -69,7 +69,7 @@ impl Incoming {
         stream: &dyn Stream,
         mut budget: usize,
         buffers: &mut Buffers,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<bool> {
         // Go past the budget to finish a long message, or a busy node would hold one for each of its links.
         while budget > 0 || self.is_long() {
@@ -109,7 +109,7 @@ impl Incoming {
         &mut self,
         stream: &dyn Stream,
         Buffers { scratch, pool }: &mut Buffers,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<usize> {
         if self.is_long() {
             let bytes = stream.receive(self.gap())?;
@@ -138,7 +138,7 @@ impl Incoming {
     }
 
     /// Counts bytes that were put in the gap, and returns the message if they complete it.
-    fn advance(&mut self, bytes: usize, pool: &Pool) -> io::Result<Option<Bytes>> {
+    fn advance(&mut self, bytes: usize, pool: &Pool) -> io::Result<Option<Buffer>> {
         self.filled += bytes;
         if self.body.is_none() && self.filled == LENGTH_BYTES {
             let length = body_length(self.prefix).map_err(io::Error::other)?;
@@ -146,6 +146,6 @@ impl Incoming {
         }
         let Some(body) = self.body.take_if(|body| body.len() == self.filled) else { return Ok(None) };
         self.filled = 0;
-        Ok(Some(pool.share(body)))
+        Ok(Some(pool.lend(body)))
     }
 }

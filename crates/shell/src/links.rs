@@ -7,7 +7,7 @@ use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::{Waker, event::Event};
 use reshuffle_node::{LinkId, Memory, Time};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, pool::Buffer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -176,7 +176,7 @@ impl Links {
         now: Time,
         link: LinkId,
         may_lend: bool,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<()> {
         assert!(messages.is_empty(), "the last link's messages have been dealt with");
         let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };

@@ -11,7 +11,6 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
 use reshuffle_wire::{
@@ -19,6 +18,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::CONNECTION_MTU,
     peer::Listening,
+    pool::Buffer,
 };
 
 use crate::{
@@ -373,7 +373,7 @@ impl Network {
         machine: &mut dyn Machine,
         now: Time,
         link: LinkId,
-        body: Bytes,
+        body: Buffer,
     ) -> Result<(), Exit> {
         self.traffic.received_bytes += (LENGTH_BYTES + body.len()) as u64;
         // An earlier message of the same read may have closed the link.
@@ -382,9 +382,9 @@ impl Network {
         }
         match self.security.check(self.links.caller(link), &body) {
             Ok(()) if self.links.is_from_peer(link) => {
-                machine.receive_from_peer(now, link, body, &mut self.out)
+                machine.receive_from_peer(now, link, body.share(), &mut self.out)
             }
-            Ok(()) => machine.receive(now, link, body, &mut self.out),
+            Ok(()) => machine.receive_owned(now, link, body, &mut self.out),
             Err(forbidden) => {
                 let error = SecurityError::Forbidden(forbidden).into();
                 self.links.refuse(now, link, refusal(forbidden.to_string()), error);

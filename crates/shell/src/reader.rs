@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use reshuffle_node::Time;
+use reshuffle_wire::pool::Buffer;
 
 use crate::{
     incoming::{Buffers, Incoming},
@@ -33,7 +33,7 @@ pub struct Reader {
     /// The socket may hold something. Whoever reads clears this first.
     is_readable: Arc<AtomicBool>,
     /// What the machine has yet to get, and the error that came after it.
-    messages: Vec<Bytes>,
+    messages: Vec<Buffer>,
     error: Option<io::Error>,
     /// Of the messages since the last read, or loan, began.
     fresh_bytes: Option<usize>,
@@ -122,7 +122,7 @@ impl Reader {
     }
 
     /// Takes what a read has brought. Returns the memory that it has set aside for a message that it left unfinished.
-    pub fn take_in(&mut self, now: Time, messages: Vec<Bytes>, ended: Option<Ended>) -> usize {
+    pub fn take_in(&mut self, now: Time, messages: Vec<Buffer>, ended: Option<Ended>) -> usize {
         if !messages.is_empty() {
             self.has_spoken = true;
             *self.fresh_bytes.get_or_insert(0) += messages.iter().map(|message| message.len()).sum::<usize>();
@@ -149,7 +149,7 @@ impl Reader {
     }
 
     /// Adds the whole messages that have come, and returns the error that followed them, if one did.
-    pub fn take_messages(&mut self, messages: &mut Vec<Bytes>) -> io::Result<()> {
+    pub fn take_messages(&mut self, messages: &mut Vec<Buffer>) -> io::Result<()> {
         messages.extend(std::mem::take(&mut self.messages));
         self.error.take().map_or(Ok(()), Err)
     }
@@ -157,7 +157,7 @@ impl Reader {
 
 impl Loan {
     /// Reads until the socket is empty or the loan is over, and reports in the form that [`Reader::take_in`] takes.
-    pub fn read(mut self, buffers: &mut Buffers, mut report: impl FnMut(Vec<Bytes>, Option<Ended>)) {
+    pub fn read(mut self, buffers: &mut Buffers, mut report: impl FnMut(Vec<Buffer>, Option<Ended>)) {
         let mut bytes = 0;
         loop {
             let mut messages = Vec::new();

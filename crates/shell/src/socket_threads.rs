@@ -15,7 +15,7 @@ use std::{
 
 use mio::Waker;
 use reshuffle_node::{LinkId, Time};
-use reshuffle_wire::pool::Pool;
+use reshuffle_wire::pool::{Buffer, Pool};
 
 use crate::{
     incoming::Buffers,
@@ -43,7 +43,7 @@ pub enum Job {
 }
 
 pub enum Report {
-    Read(Vec<bytes::Bytes>, Option<Ended>),
+    Read(Vec<Buffer>, Option<Ended>),
     WriteFailed(io::Error),
 }
 

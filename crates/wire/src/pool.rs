@@ -3,6 +3,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::{Deref, DerefMut},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
@@ -63,10 +64,12 @@ impl Pool {
 
     /// Turns a buffer into `Bytes`. It comes back to the pool when the last slice of that is dropped.
     pub fn share(&self, buffer: Vec<u8>) -> Bytes {
-        if buffer.len() < MIN_POOLED_BYTES {
-            return buffer.into();
-        }
-        Bytes::from_owner(PooledBuffer { buffer, pool: self.clone() })
+        self.lend(buffer).share()
+    }
+
+    /// The buffer comes back to the pool when it is dropped.
+    pub fn lend(&self, buffer: Vec<u8>) -> Buffer {
+        Buffer { pool: (buffer.len() >= MIN_POOLED_BYTES).then(|| self.clone()), buffer }
     }
 
     fn idle(&self) -> MutexGuard<'_, Idle> {
@@ -74,23 +77,55 @@ impl Pool {
     }
 }
 
-struct PooledBuffer {
+/// Bytes with one owner, and the pool that they go back to, if any.
+pub struct Buffer {
     buffer: Vec<u8>,
-    pool: Pool,
+    pool: Option<Pool>,
 }
 
-impl AsRef<[u8]> for PooledBuffer {
+impl Buffer {
+    pub fn share(mut self) -> Bytes {
+        if self.pool.is_some() { Bytes::from_owner(self) } else { std::mem::take(&mut self.buffer).into() }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.buffer.capacity()
+    }
+}
+
+impl From<Vec<u8>> for Buffer {
+    fn from(buffer: Vec<u8>) -> Self {
+        Self { buffer, pool: None }
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         &self.buffer
     }
 }
 
-impl Drop for PooledBuffer {
+impl Drop for Buffer {
     fn drop(&mut self) {
-        let mut idle = self.pool.idle();
+        let Some(pool) = &self.pool else { return };
+        let mut idle = pool.idle();
         idle.bytes += self.buffer.capacity();
         idle.buffers.push_back(std::mem::take(&mut self.buffer));
-        while idle.buffers.len() > MAX_IDLE_BUFFERS || idle.bytes > self.pool.max_idle_bytes {
+        while idle.buffers.len() > MAX_IDLE_BUFFERS || idle.bytes > pool.max_idle_bytes {
             idle.remove(0);
         }
     }

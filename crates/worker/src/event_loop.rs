@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, WorkerInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
     message,
+    pool::Buffer,
     record::{HolderSummary, Seat, seat_of},
     relay::ToRelay,
 };
@@ -453,8 +454,7 @@ impl Machine for Worker {
                 self.record.note_change();
             }
         } else if self.receiver.transport.has(link) {
-            let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
-            self.receiver.transport.receive(now, link, &body, cache, out);
+            self.receive_owned(now, link, Vec::from(body).into(), out);
         } else if let Some(cache) =
             self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
         {
@@ -467,6 +467,14 @@ impl Machine for Worker {
         } else {
             self.hear_trainer(now, link, &body, out);
         }
+    }
+
+    fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
+        if self.turning.is_some() || !self.receiver.transport.has(link) {
+            return self.receive(now, link, body.share(), out);
+        }
+        let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
+        self.receiver.transport.receive(now, link, body, cache, out);
     }
 
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {

@@ -35,7 +35,11 @@ use reshuffle_plan::{
     Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Name, Store, Verdict, tasks::Listed};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+use reshuffle_wire::{
+    block::Header,
+    message::Malformed,
+    pool::{Buffer, Pool},
+};
 
 use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
 use super::tasks::{ArrivedBlock, BlockBytes};
@@ -182,8 +186,14 @@ impl SampleCache {
 
     /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
     pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
-        let (header, payload_start) = Header::parse(&block)?;
-        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(block), payload_start })
+        self.accept_from(self.buffers().lend(block), 0)
+    }
+
+    /// Takes a block that is the end of a message.
+    pub fn accept_from(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
+        let (header, header_bytes) = Header::parse(&message[start..])?;
+        let payload_start = start + header_bytes;
+        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(message), payload_start })
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {

@@ -35,7 +35,7 @@ impl Receiver {
 
     pub(super) fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
         let (body, out) = (&message::encode(message)[LENGTH_BYTES..], &mut Outbox::default());
-        self.transport.receive(now, RELAY, body, &mut rig.cache, out);
+        self.transport.receive(now, RELAY, body.to_vec().into(), &mut rig.cache, out);
     }
 
     fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
@@ -156,7 +156,7 @@ impl Asker {
 
     fn hear(&mut self, message: &[u8]) {
         let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
-        self.receiver.transport.receive(self.now, RELAY, body, &mut self.rig.cache, out);
+        self.receiver.transport.receive(self.now, RELAY, body.to_vec().into(), &mut self.rig.cache, out);
     }
 
     fn requests_after(&mut self, time: Duration) -> usize {
@@ -233,7 +233,13 @@ impl Listener {
 
     fn hears(&mut self, link: LinkId) -> bool {
         let body = message::encode(&FromRelay::Probed { number: 0 }).slice(LENGTH_BYTES..);
-        self.receiver.transport.receive(Time::ZERO, link, &body, &mut self.rig.cache, &mut self.out);
+        self.receiver.transport.receive(
+            Time::ZERO,
+            link,
+            body.to_vec().into(),
+            &mut self.rig.cache,
+            &mut self.out,
+        );
         self.receiver.transport.has(link)
     }
 
@@ -328,7 +334,7 @@ fn labels_that_one_sender_does_not_check_are_shown_to_another() {
     senders.poll(Time::ZERO, || ToRelay::Ping, out);
     let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
         let body = &message::encode(&answer)[LENGTH_BYTES..];
-        senders.receive(Time::ZERO, link, body, &mut rig.cache, &mut Outbox::default());
+        senders.receive(Time::ZERO, link, body.to_vec().into(), &mut rig.cache, &mut Outbox::default());
     };
     for link in [1, 2] {
         tell(&mut senders, LinkId(link), FromRelay::Probed { number: 0 });

@@ -18,6 +18,7 @@ use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
+    pool::Buffer,
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
     voucher::{Claim, Verdict},
@@ -266,7 +267,7 @@ impl Upstream {
         &mut self,
         now: Time,
         link: LinkId,
-        body: &[u8],
+        body: Buffer,
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
@@ -348,14 +349,22 @@ impl Connection {
     fn receive(
         &mut self,
         now: Time,
-        body: &[u8],
+        body: Buffer,
         member: Option<&mut GroupMember>,
         vouchers: &mut Vouchers,
         cache: &mut SampleCache,
     ) -> Result<(), DecodeError> {
-        match message::decode_head(body)? {
+        match message::decode_head(&body)? {
             (FromRelay::Frames, tail) => {
                 self.consumed_bytes += body.len() as u64;
+                if let Some(Ok(frame)) = frames(tail).next()
+                    && frame.sharding.is_anonymous()
+                    && frame.bytes.len() == tail.len()
+                    && frame.is_intact()
+                {
+                    let start = body.len() - frame.content().len();
+                    return Ok(cache.accept_from(body, start)?);
+                }
                 for frame in frames(tail) {
                     let frame = frame?;
                     if let Some(stream) =

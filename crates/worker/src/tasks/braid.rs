@@ -40,8 +40,7 @@ impl BraidToDecode {
         let reading = self.make(&terms, &recipes, &mut made, &mut used, disk, scratch);
 
         let (memory_bytes, made) = (self.block.memory_bytes(), buffers.share(made));
-        let ArrivedBlock { header, bytes, .. } = self.block;
-        bytes.give_back(buffers);
+        let header = self.block.header;
         let piece = |recipe: &Recipe| piece(&header, recipe, made.slice(recipe.place.clone()));
         let mut pieces: SmallVec<_> = recipes.iter().filter(|_| reading.is_ok()).map(piece).collect();
         let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));

@@ -7,7 +7,7 @@ use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
 use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header},
-    pool::Pool,
+    pool::{Buffer, Pool},
 };
 use smallvec::SmallVec;
 
@@ -17,7 +17,6 @@ use super::braid::BraidToDecode;
 pub struct DecodeTask {
     pub batch: u64,
     pub blocks: Vec<BlockToDecode>,
-    /// Where the blocks' memory goes back to.
     pub buffers: Pool,
 }
 
@@ -29,18 +28,12 @@ pub struct ArrivedBlock {
 
 pub enum BlockBytes {
     /// Any block. It is decoded in place.
-    Own(Vec<u8>),
+    Own(Buffer),
     /// A block of one sample, which needs no decoding, and so can stay in the message that brought it.
     Plain(Bytes),
 }
 
 impl BlockBytes {
-    pub(super) fn give_back(self, buffers: &Pool) {
-        if let Self::Own(bytes) = self {
-            drop(buffers.share(bytes));
-        }
-    }
-
     pub fn as_slice(&self) -> &[u8] {
         match self {
             Self::Own(bytes) => bytes,
@@ -154,14 +147,14 @@ impl BlockToDecode {
 
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
         match self {
-            Self::Group(group) => group.decode(disk, scratch, buffers),
+            Self::Group(group) => group.decode(disk, scratch),
             Self::Braid(braid) => braid.decode(disk, scratch, buffers),
         }
     }
 }
 
 impl GroupToDecode {
-    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>) -> DecodedBlock {
         let memory_bytes = self.block.memory_bytes();
         let Self { block: ArrivedBlock { header, bytes, payload_start }, wants, side_information } = self;
         let is_stripe = header.stripes() > 1;
@@ -189,7 +182,7 @@ impl GroupToDecode {
             bits(wants).map(|index| (index, block.decoded_range(index))).collect();
         let Block { header, .. } = block;
 
-        let payload = buffers.share(bytes).slice(payload_start..);
+        let payload = bytes.share().slice(payload_start..);
         let piece = |(index, range): (usize, Option<Range<usize>>)| match range {
             Some(range) => Piece::of(&header, index, payload.slice(range)),
             None => Piece::Undecodable(header.labels[index].clone().into()),
