@@ -11,7 +11,7 @@ use crate::job::Job;
 use crate::load::Load;
 use crate::network::Transport;
 use crate::planners::Planners;
-use crate::traffic::{Traffic, TrafficMeter, fingerprints, orders};
+use crate::traffic::{Traffic, TrafficMeter, orders};
 
 /// At first only the disks of about this many samples are followed, and of at least this many workers,
 /// because following a disk costs several times as much as planning its stream.
@@ -175,8 +175,8 @@ impl<'a> Run<'a> {
     fn traffic(&self, epoch: Epoch, outcomes: &[DiskEpoch]) -> Option<Traffic> {
         let (job, workers) = (self.job, self.job.members.count());
         if self.stream(epoch) == Stream::Exchange {
-            let samples = self.of_all(outcomes, |outcome| outcome.copied_samples as f64);
-            return Some(fingerprints(job, samples) + orders(job, epoch));
+            // A sender's verdict takes about ten bytes, for up to megabytes of samples.
+            return Some(orders(job, epoch));
         }
         let mut meter = TrafficMeter::new(job);
         let fetched =

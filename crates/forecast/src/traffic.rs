@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Fingerprint, Label, Mask, SampleId, Stream, WorkerIx};
+use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx};
 use reshuffle_wire::{
     ballot::ToHolder,
     block::Header,
@@ -14,16 +14,20 @@ use reshuffle_wire::{
     patch::Patch,
     record::{Decisions, JobRecord, seat_of},
     relay::{Address, AddressBook, Envelope, Purpose, Receivers, frames_head},
+    voucher::Voucher,
 };
 use rustc_hash::FxHashMap;
 
 use crate::{
     job::{Job, KeyBytes},
     multicast::MulticastMeter,
+    network::Transport,
 };
 
 /// About what a peer's answer spends on the length of each block.
 const BLOCK_LENGTH_BYTES: usize = 3;
+/// About what a sender spends on naming the sample that a voucher is for.
+const SAMPLE_ID_BYTES: usize = 3;
 
 /// Bytes, as expected values.
 #[derive(Clone, Copy, Debug, Default)]
@@ -107,12 +111,6 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     Traffic { link: each as f64 * f64::from(job.members.count()), port: each as f64, ..Traffic::default() }
 }
 
-/// What senders say of so many samples that workers copy from each other.
-pub(crate) fn fingerprints(job: &Job, samples: f64) -> Traffic {
-    let link = samples * size_of::<Fingerprint>() as f64;
-    Traffic { link, port: link / f64::from(job.members.count()), ..Traffic::default() }
-}
-
 /// Counts the bytes of blocks without making them.
 pub(crate) struct TrafficMeter<'a> {
     job: &'a Job<'a>,
@@ -170,7 +168,7 @@ impl<'a> TrafficMeter<'a> {
         self.describe(&[sample], &[1]);
         self.written.clear();
         self.header.write(&mut self.written);
-        (self.written.len() + BLOCK_LENGTH_BYTES) as f64 + self.job.key_bytes.first
+        (self.written.len() + BLOCK_LENGTH_BYTES + size_of::<Voucher>()) as f64 + self.job.key_bytes.first
     }
 
     /// One sample, plain, for so many receivers on average.
@@ -252,7 +250,11 @@ impl<'a> TrafficMeter<'a> {
                 port: 0.0,
             };
         }
-        let envelope_bytes = envelope.link_bytes() + self.message_head_bytes;
+        let envelope_bytes = self.message_head_bytes
+            + match self.job.transport {
+                Transport::Peers => self.header.labels.len() * (SAMPLE_ID_BYTES + size_of::<Voucher>()),
+                _ => envelope.link_bytes(),
+            };
         let sharding = Sharding::of(block_bytes);
         let sent = (envelope_bytes + sharding.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;

@@ -43,6 +43,10 @@ impl LabelChecker {
         }
     }
 
+    pub fn key(&self) -> VoucherKey {
+        self.key
+    }
+
     pub fn accept(
         &mut self,
         id: FetchId,

@@ -25,6 +25,7 @@ mod repair;
 mod stream;
 mod transport;
 mod unicast;
+mod vouching;
 mod watchdog;
 mod worker_links;
 
@@ -165,9 +166,13 @@ impl Sender {
                 Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
             }
             TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
-            TransportKind::Peers => {
-                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
-            }
+            TransportKind::Peers => Box::new(UnicastTransport::new(
+                spec.id(),
+                self.incarnation,
+                self.memory,
+                self.labels.key(),
+                out,
+            )),
         };
         self.transport_kind = link.transport();
         Ok(())

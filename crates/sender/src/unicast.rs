@@ -13,11 +13,12 @@ use reshuffle_wire::{
     frame::{BlockId, Incarnation},
     message,
     relay::{FromRelay, Purpose},
-    voucher::Verdict,
+    voucher::{Verdict, VoucherKey},
 };
 
 use super::{
     transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    vouching::Vouching,
     worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
 };
 
@@ -31,6 +32,7 @@ const MAX_WAITING_BYTES: u64 = 128 << 20;
 pub struct UnicastTransport {
     listener: Listener,
     links: WorkerLinks,
+    vouching: Vouching,
     /// Repairs go first.
     repairs: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
@@ -57,10 +59,17 @@ impl Waiting {
 }
 
 impl UnicastTransport {
-    pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
+    pub fn new(
+        job: JobId,
+        incarnation: Incarnation,
+        memory: Memory,
+        key: VoucherKey,
+        out: &mut Outbox,
+    ) -> Self {
         Self {
             listener: Listener::open(out),
             links: WorkerLinks::new(job, Workers::new(incarnation.0.into(), memory)),
+            vouching: Vouching::new(key),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
             waiting_bytes: 0,
@@ -122,6 +131,9 @@ impl UnicastTransport {
                 return bytes;
             }
         };
+        if purpose != Purpose::Repair {
+            self.vouching.note_sent(now, &burst);
+        }
         self.links.counters.tally().overflows +=
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
         self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
@@ -173,6 +185,11 @@ impl Transport for UnicastTransport {
     }
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        for (receiver, vouchers) in self.vouching.take_due(now) {
+            for link in self.links.workers.links_at(receiver) {
+                self.push(Waiting::Message(link, message::encode(&vouchers)));
+            }
+        }
         while let Some(waiting) = self.pop_due(now) {
             let bytes = self.send(now, waiting, out);
             self.pacer.charge(now, bytes);
@@ -191,7 +208,12 @@ impl Transport for UnicastTransport {
     fn due_at(&mut self, now: Time) -> Option<Time> {
         let waits = self.repairs.is_empty() && self.is_paused(now);
         let send_at = if waits { now + RECHECK_PAUSE_AFTER } else { self.pacer.free_at() };
-        Some(send_at).filter(|_| !self.is_idle()).into_iter().chain(self.links.report_at()).min()
+        Some(send_at)
+            .filter(|_| !self.is_idle())
+            .into_iter()
+            .chain(self.links.report_at())
+            .chain(self.vouching.due_at())
+            .min()
     }
 
     fn take_report(&mut self, now: Time) -> Option<ToMaster> {

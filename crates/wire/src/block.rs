@@ -114,12 +114,27 @@ impl Header {
     /// The header of a whole block, and where its payload begins.
     pub fn parse(block: &[u8]) -> Result<(Self, usize), Malformed> {
         let mut payload = block;
-        let header = Self::read(&mut payload).filter(|header| header.payload_bytes() == payload.len());
+        let header = Self::read(&mut payload, 0).filter(|header| header.payload_bytes() == payload.len());
         Ok((header.ok_or(Malformed("block"))?, block.len() - payload.len()))
     }
 
-    /// Leaves the payload in `bytes`.
-    fn read(bytes: &mut &[u8]) -> Option<Self> {
+    /// The labels of a first stripe of `block_bytes`, which its own sender reads back from its `start`. Absent if that is
+    /// too short to tell their hashes.
+    pub fn labels_at_start(mut start: &[u8], block_bytes: usize) -> Option<Vec<Label>> {
+        let further_bytes = block_bytes - start.len();
+        let mut header = Self::read(&mut start, further_bytes).filter(|header| header.stripe == 0)?;
+        if header.form() == JOINT_PLAIN {
+            for label in &mut header.labels {
+                label.hash = blake3::hash(start.split_off(..label.size as usize)?).into();
+            }
+        } else if !header.joint_hashes.is_empty() {
+            return None;
+        }
+        Some(header.labels)
+    }
+
+    /// Leaves the payload in `bytes`, but for the block's `further_bytes`.
+    fn read(bytes: &mut &[u8], further_bytes: usize) -> Option<Self> {
         let take_u32 = |bytes: &mut &[u8]| u32::try_from(take_varint(bytes)?).ok();
         let lead = *bytes.split_off_first()?;
         let (form, samples) = (lead - lead % CHAIN, usize::from(lead % CHAIN) + 1);
@@ -131,7 +146,12 @@ impl Header {
             let size = if form == PLAIN { None } else { Some(take_varint(bytes)?) };
             let hash = if is_joint { [0; 32] } else { take_hash(bytes)? };
             let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
-            labels.push(Label { sample, size: size.unwrap_or(bytes.len() as u64), hash, key });
+            labels.push(Label {
+                sample,
+                size: size.unwrap_or((bytes.len() + further_bytes) as u64),
+                hash,
+                key,
+            });
         }
         let parts = if is_joint { samples / joint_samples(form, samples) } else { 0 };
         let joint_hashes = (0..parts).map(|_| take_hash(bytes)).collect::<Option<_>>()?;

@@ -19,7 +19,7 @@ use crate::{
     load::Load,
     network::Transport,
     run::PlannedEpochs,
-    traffic::{Traffic, TrafficMeter, fingerprints, orders},
+    traffic::{Traffic, TrafficMeter, orders},
 };
 
 /// Plans epoch 0, and so many `epochs` from the first in which every lot has had a pass.
@@ -53,7 +53,7 @@ impl Bands<'_> {
             let (bytes, samples) = self.weigh(&stretches, |it| kept(it) * (1.0 - 1.0 / workers));
             let header_bytes = TrafficMeter::new(job).peer_header_bytes(job.spec.sizes.samples() / 2);
             peer_bytes = bytes + samples * header_bytes;
-            traffic = traffic + fingerprints(job, samples) + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
+            traffic = traffic + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
         } else {

@@ -361,7 +361,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
         relays.poll(Time::ZERO, || ToRelay::Ping, out);
         for link in [1, 2] {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
-            relays.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+            relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
         }
         relays.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
@@ -384,7 +384,7 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
             for link in [1, 2] {
                 let body = &message::encode(&message)[LENGTH_BYTES..];
-                senders.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+                senders.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
             }
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
         };

@@ -357,7 +357,9 @@ impl Connection {
         match message::decode_head(&body)? {
             (FromRelay::Frames, tail) => {
                 self.consumed_bytes += body.len() as u64;
-                if let Some(Ok(frame)) = frames(tail).next()
+                let first = frames(tail).next();
+                // A block of one frame stays in its message.
+                if let Some(Ok(frame)) = first
                     && frame.sharding.is_anonymous()
                     && frame.bytes.len() == tail.len()
                     && frame.is_intact()
