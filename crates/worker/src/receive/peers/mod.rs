@@ -204,7 +204,12 @@ impl PeerTransport {
             return visit.owner.give_up_last(bytes, cache);
         }
         // Its last answers can take seconds too. It gets their receipts in another visit.
-        let last = visits.extract_if(.., |_, it| it.awaits_its_last_samples() && is_slow(it)).next();
+        let is_late = |_: &_, it: &mut Visit| {
+            it.awaits_its_last_samples()
+                && speeds.of(&it.owner.name).trickles()
+                && speeds.is_slow(&it.owner.name, it.owed_bytes(cache))
+        };
+        let last = visits.extract_if(.., is_late).next();
         let Some((link, visit)) = last else { return Vec::new() };
         out.close(link);
         let (mut owner, mut samples) = (visit.end(), Vec::new());

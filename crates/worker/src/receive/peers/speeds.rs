@@ -63,6 +63,10 @@ impl Speed {
             (self.recent_bytes * kept, self.recent_s * kept + waited.as_secs_f64());
     }
 
+    pub fn trickles(&self) -> bool {
+        self.ticks >= TRICKLES_AFTER_TICKS
+    }
+
     fn count_arrived(&mut self, answer_bytes: u64) {
         let earlier = std::mem::replace(&mut self.arriving_bytes, answer_bytes);
         self.bytes = self.bytes - earlier + answer_bytes;
@@ -124,7 +128,7 @@ impl Speeds {
         let left_bytes = owed_bytes.saturating_sub(speed.arriving_bytes) as f64;
         let factor = if self.starved >= TAIL_AFTER { SLOWER_IN_THE_TAIL_BY } else { FAR_SLOWER_BY };
         let is_behind = |usual_s: f64| speed.awaited.as_secs_f64() > factor * usual_s * speed.bytes as f64;
-        let is_slow = (speed.ticks >= TRICKLES_AFTER_TICKS || speed.awaited > JUDGED_AFTER)
+        let is_slow = (speed.trickles() || speed.awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
             && self.median_seconds_a_byte().is_some_and(is_behind);
         if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {
