@@ -126,7 +126,11 @@ impl Speeds {
         let Some(speed) = self.owners.get(owner) else { return false };
         let slack = MAY_BE_LATE_BY.max(self.awaited.mul_f64(MAY_BE_LATE_BY_PART));
         let left_bytes = owed_bytes.saturating_sub(speed.arriving_bytes) as f64;
-        let factor = if self.starved >= TAIL_AFTER { SLOWER_IN_THE_TAIL_BY } else { FAR_SLOWER_BY };
+        let factor = if self.starved >= TAIL_AFTER && speed.trickles() {
+            SLOWER_IN_THE_TAIL_BY
+        } else {
+            FAR_SLOWER_BY
+        };
         let is_behind = |usual_s: f64| speed.awaited.as_secs_f64() > factor * usual_s * speed.bytes as f64;
         let is_slow = (speed.trickles() || speed.awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
