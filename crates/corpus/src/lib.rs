@@ -30,6 +30,7 @@ mod location;
 mod manifest;
 mod mixture;
 mod object_url;
+mod open_files;
 mod parallel;
 mod progress;
 mod reader;

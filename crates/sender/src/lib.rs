@@ -11,18 +11,22 @@
 //! how bursts reach the workers is behind the trait in `transport`.
 
 mod assignment;
+mod batch;
 mod encode;
 mod fair_queue;
 mod fetches;
+mod kept_frames;
 mod label_checks;
 mod multicast;
 mod planner;
 mod pool;
 mod queue;
 mod read_errors;
+mod recent;
 mod relay_transport;
 mod repair;
 mod stream;
+mod throughput;
 mod transport;
 mod unicast;
 mod vouching;
@@ -46,8 +50,14 @@ use reshuffle_wire::{
     voucher::VoucherKey,
 };
 
+pub use self::{
+    batch::Batch,
+    encode::Encoder,
+    planner::PlanTask,
+    pool::{Task, TaskPool},
+};
 use self::{
-    encode::BatchKind,
+    batch::BatchKind,
     fetches::{Fetch, FetchServer},
     label_checks::LabelChecker,
     multicast::MulticastTransport,
@@ -58,11 +68,6 @@ use self::{
     transport::{Event, Transport},
     unicast::UnicastTransport,
     watchdog::ReadWatchdog,
-};
-pub use self::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    pool::{Task, TaskPool},
 };
 
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
@@ -129,7 +134,7 @@ impl Sender {
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             labels: LabelChecker::new(VoucherKey::new(&config.secret, &config.corpus)),
-            repairs: RepairCache::default(),
+            repairs: RepairCache::new(config.memory),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
             fetched_bytes: 0,
@@ -253,6 +258,7 @@ impl Sender {
             match task {
                 Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
+                Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),
             }
         }
@@ -384,6 +390,7 @@ impl Machine for Sender {
         if let Some(spec) = &self.spec {
             self.transport.poll(now, spec, out);
         }
+        self.repairs.age(now);
         self.handle_transport_events(out);
         self.collect_tasks(now, out);
         self.send(now, out);

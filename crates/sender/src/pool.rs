@@ -1,18 +1,18 @@
 //! The work that a sender does beside its event loop.
 
 use reshuffle_samples::Corpus;
-use reshuffle_wire::voucher::{Claim, Verdict, VoucherKey};
-
-use super::{
-    encode::{Batch, Encoder},
-    planner::PlanTask,
-    transport::FetchId,
+use reshuffle_wire::{
+    repair::ParityTask,
+    voucher::{Claim, Verdict, VoucherKey},
 };
+
+use super::{batch::Batch, encode::Encoder, planner::PlanTask, transport::FetchId};
 
 pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
     CheckLabels(Box<LabelCheckTask>),
+    Parity(Box<ParityTask>),
 }
 
 impl Task {
@@ -22,6 +22,7 @@ impl Task {
             Self::Plan(task) => task.run(),
             Self::Encode(batch) => encoder.advance(batch),
             Self::CheckLabels(task) => task.run(encoder.corpus()),
+            Self::Parity(task) => task.run(),
         }
     }
 }

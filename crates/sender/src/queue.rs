@@ -4,18 +4,25 @@
 //! waiting -> with the pool -> ready
 //! ```
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
+use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SizeProfile;
 
 use super::{
-    encode::Batch,
+    batch::Batch,
     fair_queue::FairQueue,
     pool::{Task, TaskPool},
+    throughput::Throughput,
 };
 
-/// Encoding pauses while this much is ready, unless the pool asks for a longer lead.
+/// Encoding pauses while this much is ready, unless the lead is longer.
 const READY_BYTES: u64 = 16 << 20;
+/// It runs so far ahead of the link. That keeps the encoders busy while the event loop waits for a core.
+const LEAD: Duration = ms(15);
+/// Where reads are slow to come.
+const REMOTE_LEAD: Duration = ms(200);
+const MAX_LEAD_BYTES: u64 = 768 << 20;
 
 pub struct SendQueue<T> {
     waiting: VecDeque<Batch>,
@@ -25,6 +32,7 @@ pub struct SendQueue<T> {
     /// Each with the memory that it takes.
     ready: FairQueue<(T, u64)>,
     ready_bytes: u64,
+    sent: Throughput,
 }
 
 impl<T> SendQueue<T> {
@@ -36,6 +44,7 @@ impl<T> SendQueue<T> {
             encoding_bytes: 0,
             ready: FairQueue::new(urgent_in_a_row),
             ready_bytes: 0,
+            sent: Throughput::default(),
         }
     }
 
@@ -48,8 +57,13 @@ impl<T> SendQueue<T> {
         self.waiting.push_front(batch);
     }
 
-    pub fn waiting_batches(&self) -> usize {
-        self.waiting.len()
+    /// Whether fewer batches wait than the pool has, or should have.
+    pub fn is_running_low(&self, pool: &dyn TaskPool) -> bool {
+        self.waiting.len() < pool.width().max(self.encoding)
+    }
+
+    pub fn batches_under_way(&self) -> usize {
+        self.encoding
     }
 
     pub fn is_encoding(&self) -> bool {
@@ -58,8 +72,10 @@ impl<T> SendQueue<T> {
 
     /// Whether the pool should be given another batch.
     pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
+        let lead = if pool.lead_bytes() == 0 { LEAD } else { REMOTE_LEAD };
+        let lead_bytes = self.sent.bytes_in(lead).min(MAX_LEAD_BYTES).max(pool.lead_bytes());
         (self.ready_bytes < READY_BYTES && self.encoding < pool.width())
-            || self.ready_bytes + self.encoding_bytes < pool.lead_bytes()
+            || self.ready_bytes + self.encoding_bytes < lead_bytes
     }
 
     /// Gives the pool as many of the waiting batches as there is room for.
@@ -96,9 +112,10 @@ impl<T> SendQueue<T> {
         self.ready.urgent_is_next()
     }
 
-    pub fn pop_ready(&mut self) -> Option<T> {
+    pub fn pop_ready(&mut self, now: Time) -> Option<T> {
         let (item, bytes) = self.ready.pop()?;
         self.ready_bytes -= bytes;
+        self.sent.count(now, bytes);
         Some(item)
     }
 

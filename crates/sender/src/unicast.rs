@@ -136,8 +136,12 @@ impl UnicastTransport {
         }
         self.links.counters.tally().overflows +=
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
-        self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
-        burst.frames.len() as u64
+        // A source that is repeated has samples with several receivers, and each copy crosses the link.
+        let copies = burst.to.listed().max(1);
+        for _ in 0..copies {
+            self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
+        }
+        (copies * burst.frames.len()) as u64
     }
 }
 

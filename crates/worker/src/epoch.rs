@@ -61,6 +61,8 @@ pub struct EpochState {
     exchange: Option<Arc<ExchangePlan>>,
     first_later_position: Option<usize>,
     validation: Vec<ValidationPart>,
+    /// The slice that the cache was last turned towards, in training order.
+    pub coming_samples: Option<Arc<[SampleId]>>,
 }
 
 enum Phase {
@@ -124,6 +126,7 @@ impl EpochState {
             exchange: None,
             first_later_position: None,
             validation: Vec::new(),
+            coming_samples: None,
         }
     }
 
@@ -294,6 +297,11 @@ impl EpochState {
         Some(ArrivingSlice { samples, begun: self.first_later_position.unwrap_or(samples.len()) })
     }
 
+    /// The same, while a stream in reading order brings that slice.
+    pub fn arriving_steps(&self) -> Option<&reshuffle_plan::grid::StepTable> {
+        self.released_steps().filter(|it| self.is_filling() && it.steps.start == 0 && self.spec.rounds() == 1)
+    }
+
     fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }
@@ -430,6 +438,7 @@ impl EpochState {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
                 released,
+                coming: None,
                 share: Err(line),
                 budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
@@ -457,6 +466,7 @@ impl EpochState {
         let least_size =
             |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
+        self.coming_samples = plan.coming;
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);

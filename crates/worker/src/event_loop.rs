@@ -32,7 +32,7 @@ use super::{
     receive::{Probe, Reading, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, ExchangePlan, OpenTask, Split, Task, Watchdog},
+    tasks::{DiskPool, Done, ExchangePlan, OpenTask, Task, Watchdog},
     trainers::{TrainerSessions, ValidationSessions},
 };
 
@@ -256,15 +256,6 @@ impl Worker {
                 }
             }
             Ok(Request::Holding(holding)) => self.trainers.note_holding(holding),
-            Ok(Request::NextPage) => {
-                let is_sent = self.storage.cache().is_some_and(|cache| {
-                    self.trainers.send_next_page(link, cache, out)
-                        || self.validation.send_next_page(link, cache, out)
-                });
-                if !is_sent {
-                    self.hang_up_on_trainer(link, out);
-                }
-            }
             Ok(Request::Validation(request)) => self.validation.take(now, link, request),
             Ok(request) => self.trainers.take(now, link, request, state, out),
             Err(error) => {
@@ -299,11 +290,11 @@ impl Worker {
             Done::Turn(_) => unreachable!("the loop takes its cache back before all else"),
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
-            Done::List(Split::Training, listed) => {
-                self.trainers.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
-            }
-            Done::List(Split::Validation, listed) => {
-                self.validation.finish_list(listed, self.storage.cache_mut().expect(BEGUN))
+            Done::List(listed) => {
+                let mut listings = self.trainers.listings().chain(self.validation.listings());
+                if let Some(listing) = listings.find(|listing| listing.has_begun(&listed)) {
+                    listing.finish_read(listed, self.storage.cache_mut().expect(BEGUN));
+                }
             }
             Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => self.record.finish(now, outcome),
@@ -390,7 +381,7 @@ impl Worker {
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
         if state.is_in_effect() && state.is_filling() {
-            self.receiver.fill_gaps(now, released, cache, out);
+            self.receiver.fill_gaps(now, released, state.arriving_steps(), cache, out);
         }
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
@@ -399,7 +390,7 @@ impl Worker {
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
-        self.validation.serve(now, state, cache, pool, out);
+        due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {

@@ -22,7 +22,7 @@ mod vouchers;
 use std::ops::Range;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{ReadingOrder, SampleId};
+use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
 use reshuffle_wire::relay::ToRelay;
 
 pub use self::vouchers::Vouchers;
@@ -84,9 +84,20 @@ impl Receiver {
 
     /// Has what the stream passed over fetched now, so that a trainer need not wait for its end.
     /// `slice` is in training order, and the cache must follow the plan that fills it.
-    pub fn fill_gaps(&mut self, now: Time, slice: &[SampleId], cache: &mut SampleCache, out: &mut Outbox) {
+    pub fn fill_gaps(
+        &mut self,
+        now: Time,
+        slice: &[SampleId],
+        steps: Option<&StepTable>,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
         for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
-            for &sample in &slice[ReadingOrder::positions(segments, slice.len())] {
+            let positions = match steps {
+                Some(steps) => steps.positions(segments),
+                None => ReadingOrder::positions(segments, slice.len()),
+            };
+            for &sample in &slice[positions] {
                 cache.stop_awaiting(sample);
             }
         }

@@ -8,11 +8,12 @@
 //! | serve another worker | up to [`MOST_SERVES`] |
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
-//! | list | 1 for the slice, and 1 for the validation part |
+//! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
 //! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;
+mod list;
 mod plan;
 mod serve;
 mod task;
@@ -24,11 +25,14 @@ pub use self::{
     decode::{
         ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
     },
+    list::{ListCause, ListTask, Listed},
     plan::{
         EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
     },
     serve::{ServeTask, Served},
-    task::{CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_WIDTH, Priority, Split, Task},
+    task::{
+        CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority, Task,
+    },
     watchdog::Watchdog,
     whole_cache::{OpenTask, TurnTask},
 };
