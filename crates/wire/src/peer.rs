@@ -50,12 +50,14 @@ pub enum ToPeer {
     },
     /// The caller holds these durably, or has turned to a sender for them.
     Receipt(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
+    /// The caller has found the owner far slower than others, and has turned to a sender for help.
+    TooSlow,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromPeer {
-    /// An owner with room for both of its slices needs no receipts.
-    Welcome { needs_receipts: bool },
+    /// An owner with room for both of its slices needs no receipts. One `is_slow` if other callers have found it so.
+    Welcome { needs_receipts: bool, is_slow: bool },
     /// The owner has too many callers, and hangs up.
     Busy,
     /// Its tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that the owner lacks are left out.

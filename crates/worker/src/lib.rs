@@ -39,6 +39,7 @@ mod event_loop;
 mod job_record;
 mod needs;
 mod receive;
+mod reputation;
 mod serve;
 mod storage;
 mod tasks;

@@ -21,6 +21,7 @@ use reshuffle_wire::{
 use super::{
     cache::SampleCache,
     receive::Vouchers,
+    reputation::Reputation,
     tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
 };
 
@@ -39,6 +40,7 @@ pub struct PeerServer {
     has_turn: bool,
     pacer: Pacer,
     buffers: Pool,
+    reputation: Reputation,
 }
 
 struct Caller {
@@ -55,7 +57,16 @@ struct Caller {
 impl PeerServer {
     pub fn new() -> Self {
         let (callers, pacer, buffers) = (BTreeMap::new(), Pacer::default(), Pool::keeping(IDLE_BUFFER_BYTES));
-        Self { listener: None, callers, exchange: None, reads: 0, has_turn: false, pacer, buffers }
+        Self {
+            listener: None,
+            callers,
+            exchange: None,
+            reads: 0,
+            has_turn: false,
+            pacer,
+            buffers,
+            reputation: Reputation::default(),
+        }
     }
 
     /// Takes a master's word on how samples travel.
@@ -135,6 +146,7 @@ impl PeerServer {
                     }
                 }
             }
+            ToPeer::TooSlow => self.reputation.hear_complaint(now),
             _ => return Err(Malformed("message from a peer")),
         }
         Ok(())
@@ -169,7 +181,8 @@ impl PeerServer {
         self.callers.retain(|&link, caller| {
             if !caller.is_welcomed && Some(caller.exchange) == exchange {
                 (caller.is_welcomed, caller.active_at) = (true, now);
-                out.send(link, &FromPeer::Welcome { needs_receipts: cache.plan().needs_receipts() });
+                let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
+                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()

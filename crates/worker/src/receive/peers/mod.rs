@@ -199,8 +199,11 @@ impl PeerTransport {
         out: &mut Outbox,
     ) -> Vec<SampleId> {
         let Some(Exchange { visits, speeds, waiting, .. }) = &mut self.exchange else { return Vec::new() };
-        let mut is_slow = |visit: &Visit| speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache));
+        let mut is_slow = |visit: &Visit| {
+            visit.is_known_slow() || speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache))
+        };
         if let Some(visit) = visits.values_mut().find(|it| it.owner.has_unbegun_samples() && is_slow(it)) {
+            visit.complain(out);
             return visit.owner.give_up_last(bytes, cache);
         }
         // Its last answers can take seconds too. It gets their receipts in another visit.
@@ -210,7 +213,8 @@ impl PeerTransport {
                 && speeds.is_slow(&it.owner.name, it.owed_bytes(cache))
         };
         let last = visits.extract_if(.., is_late).next();
-        let Some((link, visit)) = last else { return Vec::new() };
+        let Some((link, mut visit)) = last else { return Vec::new() };
+        visit.complain(out);
         out.close(link);
         let (mut owner, mut samples) = (visit.end(), Vec::new());
         while owner.has_unbegun_samples() {
@@ -348,7 +352,7 @@ impl Exchange {
         let mut visits: Vec<_> = self.visits.values_mut().collect();
         visits.sort_by_key(|visit| visit.asked_at);
         for _ in 0..MAX_OPEN_REQUESTS {
-            for visit in visits.iter_mut().filter(|visit| visit.can_ask()) {
+            for visit in visits.iter_mut().filter(|visit| visit.can_ask() && !visit.is_left_to_senders(now)) {
                 let is_full = cache.backlog_is_full() || self.quarantine.is_full();
                 if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || is_full {
                     return;

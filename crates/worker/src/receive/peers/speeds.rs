@@ -17,10 +17,11 @@ const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
 const TAIL_INTAKE: f64 = 0.4;
 const TAIL_AFTER: Duration = ms(400);
 /// An owner that is paused or restarting says nothing, and is waited for. One is *trickling* if its bytes have come in so
-/// many ticks, and can be judged at once.
+/// many ticks in a row, and can be judged at once.
 const JUDGED_AFTER: Duration = ms(8000);
 const TRICKLES_AFTER_TICKS: u32 = 3;
 const TICK: Duration = ms(200);
+const LONGEST_TICK: Duration = ms(1200);
 /// Help is not worth the link's bytes for an owner that will be done within this time, or this part of the exchange so far.
 const MAY_BE_LATE_BY: Duration = ms(500);
 const MAY_BE_LATE_BY_PART: f64 = 0.05;
@@ -72,7 +73,8 @@ impl Speed {
         self.bytes = self.bytes - earlier + answer_bytes;
         self.recent_bytes += answer_bytes.saturating_sub(earlier) as f64;
         if answer_bytes > earlier && self.awaited >= self.ticked_at + TICK {
-            (self.ticks, self.ticked_at) = (self.ticks + 1, self.awaited);
+            let ticks_before = if self.awaited > self.ticked_at + LONGEST_TICK { 0 } else { self.ticks };
+            (self.ticks, self.ticked_at) = (ticks_before + 1, self.awaited);
         }
     }
 

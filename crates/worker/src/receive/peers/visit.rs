@@ -21,12 +21,18 @@ use crate::{
     tasks::{ArrivedBlock, BlockBytes},
 };
 
+/// An owner that is known to be slow is asked only for what senders have not taken over by then.
+const SENDERS_HEAD_START: Duration = Duration::from_secs(1);
+
 pub struct Visit {
     pub owner: Owner,
     pub asked_at: Time,
     /// How many requests may be unanswered.
     pub depth: usize,
     began_at: Time,
+    /// Other callers have found the owner slow.
+    is_known_slow: bool,
+    has_complained: bool,
     link: LinkId,
     phase: Phase,
     /// Unanswered, oldest first.
@@ -71,7 +77,17 @@ impl Part {
 impl Visit {
     pub fn new(now: Time, owner: Owner, link: LinkId) -> Self {
         let (phase, requests) = (Phase::Greeting, VecDeque::new());
-        Self { owner, asked_at: Time::ZERO, depth: 1, began_at: now, link, phase, requests }
+        Self {
+            owner,
+            asked_at: Time::ZERO,
+            depth: 1,
+            began_at: now,
+            is_known_slow: false,
+            has_complained: false,
+            link,
+            phase,
+            requests,
+        }
     }
 
     /// Whether the owner had reason to hang up, as we had no use for our place.
@@ -109,6 +125,23 @@ impl Visit {
     pub fn awaits_its_last_samples(&self) -> bool {
         let mut firsts = self.requests.iter().flat_map(|request| request.parts.first());
         self.owner.parts.is_empty() && !self.requests.is_empty() && firsts.all(|part| part.stripe == 0)
+    }
+
+    pub fn is_known_slow(&self) -> bool {
+        self.is_known_slow
+    }
+
+    pub fn is_left_to_senders(&self, now: Time) -> bool {
+        self.is_known_slow && now < self.began_at + SENDERS_HEAD_START
+    }
+
+    pub fn complain(&mut self, out: &mut Outbox) {
+        if self.phase != Phase::Greeting
+            && !self.is_known_slow
+            && !std::mem::replace(&mut self.has_complained, true)
+        {
+            out.send(self.link, &ToPeer::TooSlow);
+        }
     }
 
     pub fn can_ask(&self) -> bool {
@@ -152,8 +185,8 @@ impl Visit {
         cache: &SampleCache,
     ) -> Result<Heard, Malformed> {
         match message::decode_head(body).map_err(|_| Malformed("message from a peer"))? {
-            (FromPeer::Welcome { needs_receipts }, []) if self.phase == Phase::Greeting => {
-                self.phase = Phase::Welcomed { needs_receipts };
+            (FromPeer::Welcome { needs_receipts, is_slow }, []) if self.phase == Phase::Greeting => {
+                (self.phase, self.is_known_slow) = (Phase::Welcomed { needs_receipts }, is_slow);
                 Ok(Heard::Welcome)
             }
             (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
