@@ -233,9 +233,14 @@ impl<'a> TrafficMeter<'a> {
         let payload = self.header.payload_bytes();
         envelope.payload_bytes = payload as u32;
         let block_bytes = self.written.len() + key_bytes as usize + payload;
+        let sharding = if self.job.loss > 0.0 {
+            Sharding::of(block_bytes)
+        } else {
+            Sharding::for_lossless_link(block_bytes, block_bytes - payload)
+        };
         if let Some(multicast) = &self.multicast {
             let (sent, repair) = if envelope.purpose == Purpose::Fetch {
-                let message_bytes = self.message_head_bytes + Sharding::of(block_bytes).framed_bytes();
+                let message_bytes = self.message_head_bytes + sharding.framed_bytes();
                 (multicast.connection_bytes(message_bytes), 0.0)
             } else {
                 let sharding = multicast.sharding(block_bytes, &envelope.to);
@@ -255,7 +260,6 @@ impl<'a> TrafficMeter<'a> {
                 Transport::Peers => self.header.labels.len() * (SAMPLE_ID_BYTES + size_of::<Voucher>()),
                 _ => envelope.link_bytes(),
             };
-        let sharding = Sharding::of(block_bytes);
         let sent = (envelope_bytes + sharding.framed_bytes()) as f64 + key_bytes.fract();
         let loss = self.job.loss;
         let mut repair = 0.0;

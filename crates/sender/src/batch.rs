@@ -48,6 +48,8 @@ pub struct Batch {
     pub(super) kind: BatchKind,
     /// What each frame must fit, if it travels as a datagram.
     pub(super) mtu: Option<u16>,
+    /// Otherwise, whether the job imitates no loss, so that a block needs only one frame.
+    pub(super) is_lossless: bool,
     /// Those that are not yet done.
     pub(super) items: VecDeque<Item>,
     /// What the last turn has made, and the error that ended it.
@@ -95,6 +97,7 @@ impl Batch {
         Self {
             kind,
             mtu: None,
+            is_lossless: false,
             items,
             encoded: Vec::new(),
             error: None,

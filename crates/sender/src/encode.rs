@@ -75,7 +75,7 @@ impl Encoder {
         let (mut samples, mut bytes) = (Vec::new(), 0);
         for item in &batch.items {
             // An error here is met again, and reported, in its item's turn.
-            let Ok(OpenBlock { layout, .. }) = open_block(&*self.corpus, item, 0, None) else { break };
+            let Ok(OpenBlock { layout, .. }) = open_block(&*self.corpus, item, 0, &batch) else { break };
             let labels = || bits(layout.summed).map(|sample| &layout.header.labels[sample]);
             bytes += labels().map(|label| label.size).sum::<u64>();
             if layout.header.stripes() > 1
@@ -195,7 +195,7 @@ fn open_next_blocks<'a>(corpus: &'a dyn Corpus, batch: &Batch) -> Result<Vec<Ope
         _ => batch.partial.as_ref().map_or(0, |it| it.next_stripe),
     };
     for item in &batch.items {
-        let block = match open_block(corpus, item, std::mem::take(&mut stripe), batch.mtu) {
+        let block = match open_block(corpus, item, std::mem::take(&mut stripe), batch) {
             Err(_) if !blocks.is_empty() => break,
             outcome => outcome?,
         };
@@ -216,7 +216,7 @@ fn open_block<'a>(
     corpus: &'a dyn Corpus,
     item: &Item,
     stripe: u32,
-    mtu: Option<u16>,
+    batch: &Batch,
 ) -> Result<OpenBlock<'a>, ReadError> {
     let (labels, readers) =
         item.samples.iter().map(|&sample| corpus.open(sample)).collect::<Result<_, _>>()?;
@@ -225,10 +225,12 @@ fn open_block<'a>(
     while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
         header.stripe += 1;
     }
-    let sharding = |bytes| match mtu {
+    let payload_bytes = header.payload_bytes();
+    let sharding = |bytes| match batch.mtu {
         Some(mtu) => {
             Sharding::for_datagrams(bytes, shard_limit(mtu, item.to.listed())).expect("a block fits any MTU")
         }
+        None if batch.is_lossless => Sharding::for_lossless_link(bytes, bytes - payload_bytes),
         None => Sharding::of(bytes),
     };
     Ok(OpenBlock { layout: FramedBlock::new(header, sharding), readers })

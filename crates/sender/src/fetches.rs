@@ -103,6 +103,7 @@ impl FetchServer {
         &mut self,
         pool: &mut dyn TaskPool,
         sizes: &SizeProfile,
+        is_lossless: bool,
         is_withheld: impl Fn(SampleId) -> bool,
     ) {
         self.queue.submit(pool, sizes);
@@ -110,7 +111,8 @@ impl FetchServer {
             && let Some(fetch) = self.backlog.pop()
         {
             self.backlog_bytes -= fetch.memory_bytes();
-            self.queue.add([fetch.into_batch(|sample| sample < sizes.all_samples() && !is_withheld(sample))]);
+            let batch = fetch.into_batch(|sample| sample < sizes.all_samples() && !is_withheld(sample));
+            self.queue.add([Batch { is_lossless, ..batch }]);
             self.queue.submit(pool, sizes);
         }
     }

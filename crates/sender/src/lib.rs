@@ -100,6 +100,8 @@ pub struct Sender {
     spec: Option<JobSpec>,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
+    /// The job imitates no loss of frames.
+    is_lossless: bool,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     partial_needs: PartialNeeds,
@@ -129,6 +131,7 @@ impl Sender {
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             spec: None,
+            is_lossless: false,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
@@ -198,6 +201,7 @@ impl Sender {
                 self.last_report.address = None;
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
+                self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
                 self.stream.abandon();
             }
             Order::OtherCorpus { corpus, line, paths } => {
@@ -256,7 +260,7 @@ impl Sender {
     fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
         while let Some(task) = self.pool.finished() {
             match task {
-                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
+                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu(), self.is_lossless),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
                 Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),
@@ -331,7 +335,7 @@ impl Sender {
         if self.read_errors.is_paused(now) {
             return;
         }
-        self.fetches.submit(pool, &self.sizes, |sample| self.read_errors.withholds(sample));
+        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| self.read_errors.withholds(sample));
         if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
         }

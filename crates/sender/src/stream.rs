@@ -85,10 +85,10 @@ impl StreamSender {
     }
 
     /// The batches' frames will fit `mtu`, if there is one.
-    pub fn planned(&mut self, task: PlanTask, mtu: Option<u16>) {
+    pub fn planned(&mut self, task: PlanTask, mtu: Option<u16>, is_lossless: bool) {
         for PlannedSegment { chunk, segment, mut batches } in self.planner.finish(task) {
             for batch in &mut batches {
-                batch.mtu = mtu;
+                (batch.mtu, batch.is_lossless) = (mtu, is_lossless);
             }
             if let Some(assignment) = self.assignment_with(chunk) {
                 assignment.record_planned(chunk, segment, batches.len());

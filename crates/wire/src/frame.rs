@@ -3,9 +3,13 @@
 //! ```text
 //! version u8 | checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
 //! version u8 | checksum u32 | 0x8000 + block bytes, u16 | the block
+//! version u8 | checksum u32 | 0xffff | block bytes u32 | the block
 //! ```
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
+//!
+//! The third is the same for a long block, on a link that loses nothing. Nobody need copy it, and its checksum covers only its
+//! start, with the block's header: the hashes in that guard the rest.
 //!
 //! A block that travels in datagrams has shorter shards, to fit the MTU. It always takes the first form, and the top
 //! byte of its `block bytes` is the *shard limit*, in units of 64 bytes.
@@ -26,9 +30,11 @@ use crate::{
 pub const MAX_FRAME_BYTES: usize = 9000;
 pub const HEADER_BYTES: usize = 19;
 const SINGLE_HEADER_BYTES: usize = 7;
-/// Marks the second form.
+const LONG_HEADER_BYTES: usize = 11;
+/// Mark the second form, and the third.
 const SINGLE_FRAME: u16 = 0x8000;
-/// Where the checksum lies. It covers all that follows it.
+const LONG_FRAME: u16 = 0xffff;
+/// Where the checksum lies. It covers what follows it, up to [`MAX_FRAME_BYTES`].
 const CHECKSUM: Range<usize> = 1..5;
 /// Parity is worked out in pieces of this size.
 pub const SHARD_UNIT_BYTES: usize = 64;
@@ -73,6 +79,15 @@ impl Sharding {
         Self::within(block_bytes, MAX_SHARD_BYTES, 0)
     }
 
+    /// One frame, unless the block's header is too long for its checksum.
+    pub fn for_lossless_link(block_bytes: usize, block_header_bytes: usize) -> Self {
+        if block_header_bytes <= MAX_SHARD_BYTES { Self::whole(block_bytes) } else { Self::of(block_bytes) }
+    }
+
+    fn whole(block_bytes: usize) -> Self {
+        Self::within(block_bytes, MAX_BLOCK_BYTES, 0)
+    }
+
     /// Nothing if no block could be so.
     pub fn for_datagrams(block_bytes: usize, shard_limit: u8) -> Option<Self> {
         ((1..=MAX_BLOCK_BYTES).contains(&block_bytes) && shard_limit >= MIN_SHARD_LIMIT)
@@ -114,7 +129,15 @@ impl Sharding {
     }
 
     pub fn header_bytes(&self) -> usize {
-        if self.is_anonymous() { SINGLE_HEADER_BYTES } else { HEADER_BYTES }
+        match (self.is_anonymous(), self.is_long()) {
+            (false, _) => HEADER_BYTES,
+            (true, false) => SINGLE_HEADER_BYTES,
+            (true, true) => LONG_HEADER_BYTES,
+        }
+    }
+
+    fn is_long(&self) -> bool {
+        self.shard_bytes > MAX_SHARD_BYTES && self.is_anonymous()
     }
 }
 
@@ -145,7 +168,10 @@ impl<'a> Frame<'a> {
     pub(crate) fn finish(frame: &mut [u8], block: BlockId, sharding: Sharding, shard: u16) {
         frame[0] = version::FRAMES.version;
         let mut fields = &mut frame[CHECKSUM.end..];
-        if sharding.is_anonymous() {
+        if sharding.is_long() {
+            fields.put_u16_le(LONG_FRAME);
+            fields.put_u32_le(sharding.block_bytes as u32);
+        } else if sharding.is_anonymous() {
             fields.put_u16_le(SINGLE_FRAME + sharding.block_bytes as u16);
         } else {
             fields.put_u16_le(shard);
@@ -169,15 +195,19 @@ impl<'a> Frame<'a> {
         let lead = fields.try_get_u16_le().ok()?;
         let mut word = || fields.try_get_u32_le().ok();
         let (block, length, shard) = match lead.checked_sub(SINGLE_FRAME) {
+            Some(_) if lead == LONG_FRAME => (BlockId::default(), word()? as usize, 0),
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: Incarnation(word()?), number: word()? }, word()? as usize, lead),
         };
         let block_bytes = length % (1 << SHARD_LIMIT_SHIFT);
         let sharding = match (length >> SHARD_LIMIT_SHIFT) as u8 {
-            0 => (1..=MAX_BLOCK_BYTES).contains(&block_bytes).then(|| Sharding::of(block_bytes))?,
+            0 if !(1..=MAX_BLOCK_BYTES).contains(&block_bytes) => return None,
+            0 if lead == LONG_FRAME => Sharding::whole(block_bytes),
+            0 => Sharding::of(block_bytes),
             shard_limit => Sharding::for_datagrams(block_bytes, shard_limit)?,
         };
         if sharding.is_anonymous() != (lead >= SINGLE_FRAME)
+            || sharding.is_long() != (lead == LONG_FRAME)
             || shard >= sharding.originals + sharding.parities()
         {
             return None;
@@ -225,9 +255,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_frame_of_either_form_reads_back_and_shows_any_flipped_bit() {
-        for (block_bytes, header_bytes) in [(1, 7), (MAX_SHARD_BYTES, 7), (MAX_SHARD_BYTES + 1, 19)] {
-            let (sharding, mut bytes) = (Sharding::of(block_bytes), Vec::new());
+    fn a_frame_of_any_form_reads_back_and_shows_any_flipped_bit() {
+        let [short, full, cut] = [1, MAX_SHARD_BYTES, MAX_SHARD_BYTES + 1].map(Sharding::of);
+        let [long, of_long_keys] =
+            [100, MAX_SHARD_BYTES + 1].map(|it| Sharding::for_lossless_link(100_000, it));
+        for (sharding, header_bytes) in [(short, 7), (full, 7), (cut, 19), (long, 11), (of_long_keys, 19)] {
+            let mut bytes = Vec::new();
             let content = vec![9; sharding.bytes_of(0)];
             Frame::write(&mut bytes, BlockId { sender: Incarnation(1), number: 2 }, sharding, 0, &content);
             let frame = Frame::read(&bytes).unwrap();
