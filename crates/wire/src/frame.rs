@@ -235,7 +235,7 @@ fn checksum_of(frame: &[u8], sharding: Sharding) -> [u8; 4] {
     if sharding.is_for_datagrams() {
         return [0; 4];
     }
-    (XxHash3_64::oneshot(&frame[CHECKSUM.end..]) as u32).to_le_bytes()
+    (XxHash3_64::oneshot(&frame[CHECKSUM.end..frame.len().min(MAX_FRAME_BYTES)]) as u32).to_le_bytes()
 }
 
 /// Splits frames that lie end to end, and stops after the first error. It does not check their checksums.

@@ -136,7 +136,7 @@ fn copy_despite(
 #[test]
 fn the_cap_is_reached_and_kept_each_way_whatever_the_size_of_a_sample() {
     // Labels outweigh the first. The last comes in two stripes that are only half full.
-    for (each, size, cap) in [(2000, 20, 400_000), (100, 10_000, 4_000_000), (2, (4 << 20) + 1, 40_000_000)] {
+    for (each, size, cap) in [(2000, 20, 600_000), (100, 10_000, 4_000_000), (2, (4 << 20) + 1, 40_000_000)] {
         for (way, taker_cap, owner_cap) in [("in", Some(cap), None), ("out", None, Some(cap))] {
             let answers = copy(each, size, taker_cap, owner_cap);
             let (last, before) = answers.split_last().unwrap();
