@@ -15,7 +15,7 @@ use crate::{
     index::Index,
     index_file::{self, Reader},
     read_back::DeviceReader,
-    record::Slot,
+    record::{IndexRecord, Slot, job_tag},
     store::{Origin, Recovery, Store},
 };
 
@@ -92,6 +92,18 @@ impl Store {
         let torn = store.adopt(disk, claims.disputed);
         store.write_repairs(disk, &torn)?;
         Ok(store)
+    }
+
+    /// Makes a store that is not open another job's, whose samples must have the same ids. A crash meanwhile may lose
+    /// samples, but leaves a sound store of either job.
+    pub fn give_to(disk: &dyn Disk, job: JobId, worker_record: Vec<u8>) -> Result<(), OpenError> {
+        let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
+        let end = Index::new(disk.len(File::Index)?).space.end();
+        let retag = |slot, record| records.push((slot, IndexRecord { job: job_tag(job), ..record }));
+        Reader::new(disk).scan(end, retag).map_err(|_| OpenError::OtherJob)?;
+        disk.set_len(File::Index, 0).and_then(|()| disk.sync_all())?;
+        Header { job, worker_record, ..header }.write(disk)?;
+        Ok(index_file::write(disk, &[], &records)?)
     }
 
     /// Holds each claim's sample, unless a later record has taken its id or its bytes. Returns the records
@@ -196,6 +208,29 @@ mod tests {
         let error = Store::open(&disk, JOB, "w0", 1).unwrap_err();
         assert!(matches!(error, OpenError::UnknownVersion { found: 3, known: 2, .. }), "{error}");
         assert_eq!(disk.snapshot(), files);
+    }
+
+    #[test]
+    fn a_record_whose_erasure_was_lost_does_not_keep_the_bytes_of_a_later_copy() {
+        let (mut files, disk) = (Snapshot { data: vec![0; 8], ..Snapshot::default() }, MemoryDisk::new());
+        for (sequence, sample, offset) in [(1, 0, 0), (2, 1, 4), (3, 1u64, 0)] {
+            let (hash, extents) = (blake3::hash(&[0; 4]).into(), vec![(offset, 4)].into());
+            let record = IndexRecord {
+                job: job_tag(JOB),
+                sequence,
+                sample: sample.into(),
+                original_size: Default::default(),
+                hash,
+                key: vec![],
+                extents,
+            };
+            files
+                .index
+                .extend(record.encode(Slot::at(files.index.len() as u64, record.slot_bytes().unwrap())));
+        }
+        disk.restore(&files);
+        let store = Store::open(&disk, JOB, "w0", 1).unwrap();
+        assert_eq!((store.extents_of(0), store.extents_of(1).unwrap().to_vec()), (None, vec![(0, 4)]));
     }
 
     proptest! {

@@ -28,6 +28,9 @@ use crate::{
     writeback::Writeback,
 };
 
+/// How many samples to [prefetch](Store::prefetch) at once. A core's cache surely holds their rows.
+pub const PREFETCHED: usize = 512;
+
 /// A durable sample survives any crash until it is removed. A removed one may come back after a crash.
 #[derive(Debug)]
 pub struct Store {
@@ -111,6 +114,26 @@ impl Store {
     /// Where it lies in the data file. Good until it is removed or the store is shrunk.
     pub fn extents_of(&self, sample: impl Into<RecordId>) -> Option<Extents> {
         Some(self.held.get(sample.into())?.extents)
+    }
+
+    /// Makes the next questions about these samples quick.
+    pub fn prefetch(&self, samples: &[RecordId]) {
+        self.held.prefetch(samples);
+    }
+
+    /// The same items, whose samples are prefetched a few hundred at a time.
+    pub fn prefetching<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        sample_of: impl Fn(&T) -> RecordId,
+    ) -> impl Iterator<Item = T> {
+        let mut items = items.into_iter();
+        let next_chunk = move || {
+            let chunk = Vec::from_iter(items.by_ref().take(PREFETCHED));
+            self.prefetch(&Vec::from_iter(chunk.iter().map(&sample_of)));
+            (!chunk.is_empty()).then_some(chunk)
+        };
+        std::iter::from_fn(next_chunk).flatten()
     }
 
     /// Where it begins in the data file.
@@ -249,7 +272,8 @@ impl Store {
     /// Gives up those of the samples that are held or are drafts. The next write may use their room.
     pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
-        for &sample in samples {
+        for (number, &sample) in samples.iter().enumerate() {
+            self.prefetch_from(number, samples);
             if let Some(held) = self.held.remove(sample) {
                 slots.push(held.slot);
                 freed.extend(held.extents);
@@ -264,6 +288,12 @@ impl Store {
     /// Absent if nothing has been placed since the last write.
     pub fn begin_write(&mut self) -> Option<WriteTask> {
         (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
+    }
+
+    /// A write that overwrites all free room with zeros, so that nothing is left of what has been removed.
+    pub fn begin_scrub(&mut self) -> WriteTask {
+        self.runs.close(&mut self.space);
+        WriteTask { to_zero: self.space.holes().collect(), ..self.begin_write_or_erasure() }
     }
 
     /// After a failure, all that the write carried is dropped, and so are all drafts.
@@ -333,6 +363,7 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
+        self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
         LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 
@@ -375,16 +406,27 @@ impl Store {
     }
 
     fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(RecordId, Verdict<T>)> {
-        let verdict = |(held, found): (Held, Finding<T>)| match found {
-            _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
-            Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
-            Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
-            Ok(None) => {
-                self.remove_all(&[held.sample]);
-                (held.sample, Verdict::Damaged)
+        let samples = Vec::from_iter(found.iter().map(|(held, _)| held.sample));
+        let verdict = |(number, (held, found)): (usize, (Held, Finding<T>))| {
+            self.prefetch_from(number, &samples);
+            match found {
+                _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
+                Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
+                Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
+                Ok(None) => {
+                    self.remove_all(&[held.sample]);
+                    (held.sample, Verdict::Damaged)
+                }
             }
         };
-        found.into_iter().map(verdict).collect()
+        found.into_iter().enumerate().map(verdict).collect()
+    }
+
+    /// For a loop over `samples` that has come to this one.
+    fn prefetch_from(&self, number: usize, samples: &[RecordId]) {
+        if number % PREFETCHED == 1 {
+            self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
+        }
     }
 
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {

@@ -118,6 +118,7 @@ pub struct JobSummary {
     pub classes: Classes,
     /// If the job has readers: how many, and the most steps that an epoch has.
     pub readers: Option<(u32, u64)>,
+    pub rounds: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -136,6 +137,8 @@ pub struct SliceHeader {
     /// Of its release.
     pub serial: u64,
     pub epoch: Epoch,
+    /// Nodes count so many more.
+    pub epoch_offset: Epoch,
     pub members: Membership,
     pub worker: String,
     pub count: u32,
@@ -176,6 +179,7 @@ impl SliceHeader {
 
     pub fn release(&self) -> Release {
         let Portion { epoch, checkpoint } = self.portion();
+        let epoch = epoch.wrapping_add(self.epoch_offset);
         Release { serial: self.serial, epoch, checkpoint, members: self.members.clone() }
     }
 

@@ -141,6 +141,7 @@ impl PeerServer {
             ToPeer::Receipt(samples) => {
                 // Under another plan they may be owed to somebody else.
                 if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
+                    cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
                     for sample in samples {
                         cache.hand_over(sample.into());
                     }
@@ -237,6 +238,7 @@ impl PeerServer {
 
 /// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
 fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
+    cache.store().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
     let mut bytes = 0;
     samples.retain(|&sample| {
         let with_it = bytes + cache.store().size_of(sample).unwrap_or(0).min(MAX_PAYLOAD_BYTES);

@@ -24,7 +24,9 @@ impl DiskPlan {
             .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
         let kept = self.entries.values().filter(|entry| entry.place == Place::Kept);
-        let needed_bytes = self.incoming_bytes + self.incoming_bytes / SLACK_DIVISOR + self.validation.bytes;
+        let needed_bytes = self.totals.incoming_bytes()
+            + self.totals.incoming_bytes() / SLACK_DIVISOR
+            + self.totals.validation_bytes();
         self.lasting_kept_bytes =
             self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
     }
@@ -33,7 +35,8 @@ impl DiskPlan {
     /// for receipts.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
         self.lasting_kept_bytes == 0
-            || (self.exchanging_bytes + self.lasting_kept_bytes).saturating_add(bytes) <= self.budget_bytes()
+            || (self.totals.exchanging_bytes() + self.lasting_kept_bytes).saturating_add(bytes)
+                <= self.budget_bytes()
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until

@@ -22,6 +22,7 @@ mod allowance;
 mod backlog;
 mod checks;
 mod contents;
+mod erasure;
 mod pipeline;
 mod reservation;
 mod syncs;
@@ -41,7 +42,10 @@ use reshuffle_wire::{
     pool::{Buffer, Pool},
 };
 
-use self::{backlog::Backlog, checks::Checks, contents::Contents, reservation::Reservation, syncs::Syncs};
+use self::{
+    backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
+    syncs::Syncs,
+};
 use super::tasks::{ArrivedBlock, BlockBytes};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
@@ -58,6 +62,7 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    erasure: Erasure,
     plans: u64,
 }
 
@@ -104,6 +109,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            erasure: Erasure::default(),
             plans: 0,
         }
     }
@@ -141,7 +147,10 @@ impl SampleCache {
         let missing_bytes = match new.readable {
             _ if new.is_filling || new.share.has_rounds => 0,
             Readable::NewSlice(slice) => {
-                let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
+                let missing = contents
+                    .store
+                    .prefetching(slice, |&&sample| sample.into())
+                    .filter(|&&sample| contents.store.size_of(sample).is_none());
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
@@ -150,9 +159,11 @@ impl SampleCache {
             Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
             Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
         };
-        let (held, pinned) = (contents.store.samples(), new_slice.iter().chain(&still_pinned).copied());
         // The old plan goes first, so that the two never take memory together.
         contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
+        let (mut held, pinned) =
+            (Vec::from_iter(contents.store.samples()), new_slice.iter().chain(&still_pinned).copied());
+        contents.store.remove_all(&new.share.take_useless(&mut held, pinned.clone(), &contents.sizes));
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);
@@ -175,11 +186,8 @@ impl SampleCache {
             "the plan and the store disagree"
         );
         contents.note_shortage();
-        tracing::debug!(
-            freed = to_remove.len(),
-            budget_bytes = contents.plan.budget_bytes(),
-            "a new disk plan"
-        );
+        tracing::debug!(budget_bytes = contents.plan.budget_bytes(), "a new disk plan");
+        self.syncs.begin_plan();
         self.reservation.begin_plan(contents);
         self.checks.schedule(now, contents);
     }
@@ -367,7 +375,7 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents)
+        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents) && !self.erasure.is_pending()
     }
 
     fn has_the_slice(&self) -> bool {
@@ -378,6 +386,9 @@ impl SampleCache {
     /// What to tell the master. Only side information that is verified and durable counts as held.
     pub fn needs(&self) -> Needs {
         let store = self.store();
+        if store.is_all_durable() && !store.has_unverified() && store.drafts().next().is_none() {
+            return self.plan().needs_given(|record| self.plan().holds(record));
+        }
         self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
     }
 
@@ -385,7 +396,12 @@ impl SampleCache {
     pub fn verified_until(&self) -> u32 {
         let store = self.store();
         let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
-        let first = self.plan().side_information().find(|&(_, sample)| is_unverified(sample));
+        let first = store
+            .prefetching(
+                self.plan().side_information().take_while(|_| store.has_unverified()),
+                |&(_, sample)| sample,
+            )
+            .find(|&(_, sample)| is_unverified(sample));
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }
 

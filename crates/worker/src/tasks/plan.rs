@@ -11,7 +11,7 @@ use reshuffle_plan::{
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
 
-use crate::trainers::Repeats;
+use crate::{heritage::Heritage, trainers::Repeats};
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +32,8 @@ pub struct Target {
 /// What makes the next plan quick.
 #[derive(Default)]
 pub struct Planner {
+    /// What the others were worked out for.
+    spec: Option<JobSpec>,
     /// The layout of the last membership that was planned for. It remembers where it was.
     layout: Option<(Membership, Box<dyn Layout>)>,
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
@@ -42,6 +44,7 @@ pub struct Planner {
 
 pub struct PlanTask {
     pub spec: JobSpec,
+    pub heritage: Option<Heritage>,
     pub worker: String,
     pub memory: Memory,
     pub disk: DiskLimit,
@@ -142,7 +145,13 @@ impl SlicePlan {
 
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
-        let released = self.released.take().or_else(|| self.released_slice());
+        let (latest, serial_of) =
+            (self.spec.clone(), |it: &Option<Release>| it.as_ref().map_or(0, |it| it.serial));
+        let released = self.released.take().or_else(|| {
+            self.go_by(&latest, serial_of(&self.target.readable));
+            self.released_slice()
+        });
+        self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         let mut share = self.share();
         let coming = share.is_ok().then(|| self.coming_slice()).flatten();
         let budget = self.budget();
@@ -159,6 +168,14 @@ impl PlanTask {
             validation: self.validation(),
         };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    /// Turns to the settings that the release with this serial has.
+    fn go_by(&mut self, latest: &JobSpec, serial: u64) {
+        self.spec = latest.as_of(serial).into_owned();
+        if self.planner.spec.as_ref() != Some(&self.spec) {
+            self.planner = Planner { spec: Some(self.spec.clone()), ..Planner::default() };
+        }
     }
 
     fn newcomers(&self, released: Option<&SlicePlan>, share: Option<&Share>) -> Vec<SampleId> {
@@ -199,18 +216,18 @@ impl PlanTask {
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
     fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
-        let Target {
-            origin: Some(release),
-            members,
-            goal: Some((portion, Stream::Exchange)),
-            is_filling,
-            leg,
-            ..
-        } = &self.target
+        let Target { origin, members, goal: Some((portion, Stream::Exchange)), is_filling, leg, .. } =
+            &self.target
         else {
             return None;
         };
-        let layout = self.planner.layout_for(&self.spec, &release.members);
+        let heritage = self.heritage.as_ref().filter(|_| origin.is_none());
+        let release = origin.as_ref().or(heritage.map(|it| &it.release))?;
+        let mut inherited = heritage.map(|it| reshuffle_plan::layout(&it.spec, &release.members));
+        let layout = match &mut inherited {
+            Some(layout) => &mut **layout,
+            None => self.planner.layout_for(&self.spec, &release.members),
+        };
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         let last_round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
         let last_leg = last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END });

@@ -60,10 +60,17 @@ pub struct Receipt {
 impl Owner {
     /// Awaits its missing samples. It is owed receipts for those that are held already.
     pub fn new(source: &Source, cache: &mut SampleCache) -> Self {
-        let (missing, held): (Vec<_>, Vec<_>) =
-            source.samples.iter().partition(|&&it| !cache.plan().holds(it));
-        for &sample in &missing {
-            cache.await_from_peer(sample);
+        let (mut missing, mut held) = (Vec::new(), Vec::new());
+        for samples in source.samples.chunks(MAX_REQUEST_SAMPLES) {
+            cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
+            for &sample in samples {
+                if cache.plan().holds(sample) {
+                    held.push(sample);
+                } else {
+                    cache.await_from_peer(sample);
+                    missing.push(sample);
+                }
+            }
         }
         let part = |sample| Part { sample, stripe: 0, is_last: true };
         let receipt = |samples: &[_]| Receipt {

@@ -103,14 +103,17 @@ impl Quarantine {
             let mut answer = self.answers.pop_front().expect("it has been judged");
             (self.judged, self.first.0) = (self.judged - 1, self.first.0 + 1);
             self.bytes -= answer.memory_bytes();
-            for (claim, block) in std::mem::take(&mut answer.blocks) {
+            for (claim, _) in &answer.blocks {
                 senders.vouchers.keep(claim.sample, claim.voucher, cache.plan());
+            }
+            for (_, block) in std::mem::take(&mut answer.blocks) {
                 // It refuses only a size that the manifest does not have.
                 _ = cache.accept_parsed(block);
             }
             self.unwritten.push_back((cache.mark(), answer));
         }
         while let Some((_, answer)) = self.unwritten.pop_front_if(|(mark, _)| cache.has_written(*mark)) {
+            cache.plan().prefetch(&Vec::from_iter(answer.ended.iter().map(|&sample| sample.into())));
             for sample in answer.ended {
                 cache.stop_awaiting(sample);
             }

@@ -156,7 +156,12 @@ impl Visit {
         cache: &SampleCache,
         out: &mut Outbox,
     ) -> Option<&Request> {
-        let mut request = Request::default();
+        let (mut request, first) = (Request::default(), self.owner.parts.front()?);
+        if !first.lacks_room(cache, reserved_bytes) {
+            let count = (most_bytes / cache.sizes().bounds(first.sample).1.max(1)) as usize;
+            let likely = self.owner.parts.iter().take(count.min(MAX_REQUEST_SAMPLES));
+            cache.plan().prefetch(&Vec::from_iter(likely.map(|part| part.sample.into())));
+        }
         while let Some(&part) = self.owner.parts.front()
             && request.parts.len() < MAX_REQUEST_SAMPLES
             && !part.lacks_room(cache, reserved_bytes + request.room_bytes)
