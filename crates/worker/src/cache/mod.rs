@@ -33,13 +33,14 @@ use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
 use reshuffle_wire::{
     block::Header,
     message::Malformed,
     pool::{Buffer, Pool},
+    relay::MAX_FETCH_SAMPLES,
 };
 
 use self::{
@@ -64,6 +65,8 @@ pub struct SampleCache {
     is_being_read: bool,
     erasure: Erasure,
     plans: u64,
+    /// Those that have come alone.
+    labels: Vec<Label>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -111,6 +114,7 @@ impl SampleCache {
             is_being_read: false,
             erasure: Erasure::default(),
             plans: 0,
+            labels: Vec::new(),
         }
     }
 
@@ -205,7 +209,16 @@ impl SampleCache {
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
+        if block.header.packets.is_empty() {
+            self.labels.extend(block.header.labels);
+            self.labels.truncate(MAX_FETCH_SAMPLES);
+            return Ok(());
+        }
         self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn take_labels(&mut self) -> Vec<Label> {
+        std::mem::take(&mut self.labels)
     }
 
     pub fn backlog_is_full(&self) -> bool {
