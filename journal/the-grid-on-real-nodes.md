@@ -21,6 +21,7 @@ is in one disk policy, of some 2,000 lines, which thinks in samples. A second po
 **The seat's rule** differs from the model's, which makes new XORs in ticks when the seat hears nothing. A worker would then need a second source of work beside blocks.
 Ours makes records only when it hears a packet. For all twelve shapes it takes the same disk (a test holds that), and it writes less: 1.36 records a delivery for 1.44 in `braid7.2`,
 and 1.21 for 1.33 in `braid12`. On a tie it does without the block. Otherwise a worker that plans a finished step again would want it again, and give up its XORs when it did not come.
+A plan also counted on any sample that happened to be on the disk. Trainers could discard it while the plan was made, and the seat broke with no fault at all (seed 301000000733). It now counts only on the layout's records.
 
 ## Legs
 
