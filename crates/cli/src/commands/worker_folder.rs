@@ -5,6 +5,7 @@ use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, thread, time::Durati
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_wire::pool::Buffer;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Lets an `rm -r` finish before the folder is made again.
@@ -36,6 +37,10 @@ impl<M> Watched<M> {
 impl<M: Machine> Machine for Watched<M> {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         self.worker.receive(now, link, body, out);
+    }
+
+    fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
+        self.worker.receive_owned(now, link, body, out);
     }
 
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
