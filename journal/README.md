@@ -36,6 +36,9 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
 - [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
+- [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
+- [Vouchers](vouchers.md): checking a peer's labels without the manifest
+- [Slow owners](slow-owners.md): when senders take over under `peers`
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
 - [A link between sites](a-link-between-sites.md): long round trips
 - [A sender that never stalls, and a place for transports](a-sender-that-never-stalls.md): planning beside the event loop

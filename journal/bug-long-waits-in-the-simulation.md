@@ -36,15 +36,19 @@ To count as urgent every fetch that a read waits for, beyond two a worker, was t
 
 ## A relay that had lost its sender
 
-Seed 90015653, found by a sweep, is still open. A reset parted one of two relays from the only sender for 4.6 s. Meanwhile it ended every fetch at once, and its weight in the cap fell to an eighth of the other's.
+Seed 90015653 was found by a sweep. A reset parted one of two relays from the only sender for 4.6 s. Meanwhile it ended every fetch at once, and its weight in the cap fell to an eighth of the other's.
 It wins that back by 1% in 100 ms, which takes 21 s. But it owed the fewest answers, so all four workers had their urgent fetches there when the sender returned.
 The last of those waited behind the others at 43 to 80 kbit/s, of a cap of 364. The wipe has no part in it.
 
-To give a relay its weight back when a sender returns would take a new message, or a change to how the cap is divided, for a wait that ends by itself. Neither has been tried.
+Having no sender says nothing of a relay's speed, so it now has a message of its own, which leaves the weight alone. The relay gets the least share while it says so, and its own within 0.3 s after.
+The seed had drifted and passed anyway, so the test is `a_relay_has_its_share_back_soon_after_a_sender_returns`, in `master/src/director/relay_rates.rs`.
 
 ## A reset that only the relay saw
 
-Seed 92005324, found by a sweep, is still open. The worker was not told of the reset, and dialled again only 10 s later. Its urgent fetch then waited over 5 s more, at the sender and at the one relay, whose link was full.
+Seed 92005324 was found by a sweep. The worker was not told of the reset, and dialled again only 10 s later. Its urgent fetch then waited over 5 s more, at the sender and at the one relay, whose link was full.
+
+A worker pinged only a relay that owed it an answer. Now it pings every quiet one while a read waits, and so learns of a reset within 0.5 s, or 4.5 s if nothing comes back. This seed had drifted too;
+the test is `a_quiet_relay_is_pinged_only_while_a_read_waits`, in `worker/src/receive/tests.rs`.
 
 ## An urgent fetch that was made twice
 

@@ -285,13 +285,11 @@ fn a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch(
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset() {
     faults_of_passing(90_015_653..90_015_654);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen() {
     faults_of_passing(92_005_324..92_005_325);
 }

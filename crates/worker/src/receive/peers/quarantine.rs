@@ -13,7 +13,7 @@ use crate::{
     tasks::ArrivedBlock,
 };
 
-/// Copying goes on while a verdict is awaited, up to this much memory. That is 400 MB/s with senders 150 ms away.
+/// Copying goes on while a verdict is awaited, up to this much memory. That is 200 MB/s with senders 150 ms away.
 const MOST_BYTES: u64 = 64 << 20;
 /// Labels are gathered for one request until this much waits, or for this long.
 const GATHER_BYTES: u64 = 4 << 20;

@@ -22,6 +22,8 @@ const JUDGED_AFTER: Duration = ms(8000);
 const TRICKLES_AFTER_TICKS: u32 = 3;
 const TICK: Duration = ms(200);
 const LONGEST_TICK: Duration = ms(1200);
+/// The median of fewer owners is too unsteady to judge one at once.
+const LEAST_OWNERS: usize = 5;
 /// Help is not worth the link's bytes for an owner that will be done within this time, or this part of the exchange so far.
 const MAY_BE_LATE_BY: Duration = ms(500);
 const MAY_BE_LATE_BY_PART: f64 = 0.05;
@@ -128,13 +130,14 @@ impl Speeds {
         let Some(speed) = self.owners.get(owner) else { return false };
         let slack = MAY_BE_LATE_BY.max(self.awaited.mul_f64(MAY_BE_LATE_BY_PART));
         let left_bytes = owed_bytes.saturating_sub(speed.arriving_bytes) as f64;
-        let factor = if self.starved >= TAIL_AFTER && speed.trickles() {
+        let is_judged_at_once = speed.trickles() && self.owners.len() >= LEAST_OWNERS;
+        let factor = if self.starved >= TAIL_AFTER && is_judged_at_once {
             SLOWER_IN_THE_TAIL_BY
         } else {
             FAR_SLOWER_BY
         };
         let is_behind = |usual_s: f64| speed.awaited.as_secs_f64() > factor * usual_s * speed.bytes as f64;
-        let is_slow = (speed.trickles() || speed.awaited > JUDGED_AFTER)
+        let is_slow = (is_judged_at_once || speed.awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
             && self.median_seconds_a_byte().is_some_and(is_behind);
         if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {

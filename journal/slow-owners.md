@@ -1,0 +1,33 @@
+# Slow owners
+
+## The problem
+
+With 5% of owners sending at 15% of the others' speed, the period under `peers` was 4.4 times as long. Each caller [judged each owner alone](peers.md#an-owner-that-is-far-slower-than-the-others), after 8 s, and only if it was eight times slower than the median.
+And it always waited for the 2 MB that it had already asked for.
+
+## What was tried
+
+Twenty workers with ports of 100 Mbit/s each way, on a very busy machine. Periods of epochs 1 to 3, in one run each:
+
+    make fabric-peers ARGS='--workers 20 --samples 8000 --link 1Gbit --epochs 4 --scheme uncoded --spare 1.1
+        --port-rate all=100Mbit --host-rate w0=100Mbit ... --host-rate w3=15Mbit'
+
+| | all healthy | w3 sends 15 Mbit/s | on the link, of a slice of 50 MB |
+|---|---|---|---|
+| callers judge sooner | 4.33, 4.00, 4.11 s | 7.92, 7.57, 6.70 s | 40 MB |
+| **and the owner pools their verdicts** | 4.30, 3.98, 4.11 s | 7.57, **4.09, 4.27** s | 45 to 47 MB |
+
+**Judging sooner.** The 8 s are for an owner that restarts, and such a one is silent. One whose bytes keep trickling is judged after 0.6 s. It gets help if it is eight times slower than the median, or only 1.5 times once
+the caller's port stands mostly idle for want of other owners. The caller also gives up the answers that are on their way.
+
+I expected that to be enough. The likely reason why it was not: callers kept the slow port's queue full, at half a second, and w3's own requests and acknowledgements waited in it. I did not trace that, but the cure fits.
+
+**Pooling.** Callers tell the owner that they have turned to a sender. After three such complaints it says so in its welcome, for 10 s and then for up to 80. Callers then leave it to the senders, and ask it only for what those have not taken within a second.
+Pooling at the master would have put a message to every worker on the shared link. An owner that lies about itself costs what one that lacks its samples does.
+
+The epoch in which a slow owner is first found still takes 1.8 times as long here, and so may each in which it is judged afresh. That should be a few seconds whatever the period, but longer periods were not run.
+
+## False alarms
+
+With three or four workers on a machine with ten times more threads than cores, the first rule for the tail fetched 1 to 3% of the samples from senders in a healthy job. It now needs half of the owners to be done,
+and no owner is judged early among fewer than five.
