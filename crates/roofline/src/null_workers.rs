@@ -146,12 +146,9 @@ impl NullWorker {
                 self.report.asking.get_or_insert(0);
             }
             Order::Relays(relays) if !all.are_deaf => {
-                let (job, role) = self.job.context("no welcome came")?;
                 for address in relays.into_iter().map(|relay| relay.address) {
                     if self.upstreams.values().all(|it| it.address != address) {
-                        let link = out.dial(role, &address);
-                        out.send(link, &ToRelay::hello_worker(job, self.name(), None));
-                        self.upstreams.insert(link, Upstream { address, ..Default::default() });
+                        self.dial(address, out).context("no welcome came")?;
                     }
                 }
             }
@@ -169,6 +166,14 @@ impl NullWorker {
             _ => {}
         }
         Ok(())
+    }
+
+    fn dial(&mut self, address: String, out: &mut Outbox) -> Option<LinkId> {
+        let (job, role) = self.job?;
+        let link = out.dial(role, &address);
+        out.send(link, &ToRelay::hello_worker(job, self.name(), None));
+        self.upstreams.insert(link, Upstream { address, ..Default::default() });
+        Some(link)
     }
 
     fn vote(&mut self, ballot: ToHolder) -> Option<FromHolder> {
@@ -258,9 +263,15 @@ impl Machine for Crowd<'_> {
     }
 
     fn closed(&mut self, _: Time, link: LinkId, out: &mut Outbox) {
-        match self.links.remove(&link).map(|at| &mut self.workers[at]) {
+        let at = self.links.remove(&link);
+        match at.map(|at| &mut self.workers[at]) {
             // The master may not be listening yet.
             Some(worker) if worker.job.is_none() => worker.master = None,
+            // A relay turns callers away until the master has welcomed it.
+            Some(worker) if worker.upstreams.get(&link).is_some_and(|it| it.consumed_bytes == 0) => {
+                let again = worker.upstreams.remove(&link).and_then(|it| worker.dial(it.address, out));
+                self.links.extend(again.zip(at));
+            }
             _ => out.fail("one of its links broke"),
         }
     }
