@@ -84,6 +84,8 @@ def main() -> None:
             worker, *trainers = (megabytes(pid, "Pss_Anon", "Pss_File") for pid in pids)
             sizes = " | ".join(f"{it:.1f}" for it in (own, worker, lists, worker + sum(trainers) + lists))
             print(f"{epoch} | {late_s:.3f} | {reopen_s:.3f} | {sizes}", flush=True)
+        for pipe in pipes:
+            pipe.send(None)
 
 
 if __name__ == "__main__":

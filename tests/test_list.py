@@ -88,3 +88,15 @@ def test_a_worker_that_cannot_share_a_list_still_serves(up, tmp_path, limit):
     resource.prlimit(cluster.nodes["w0"]["pid"], resource.RLIMIT_FSIZE, (limit, limit))
     part = cluster.connect("w0").validation(timeout=60)
     assert (part.keys, part.sizes, list(part)) == (["val/b"], [5], [b"val/b"])
+
+
+def test_a_long_slice_is_right_though_it_is_handed_over_before_the_next_is_planned(up):
+    cluster = up(2, "--transport", "peers", "--spare", 0, corpus="synthetic:samples=80000,size=40")
+    for epoch in range(3):
+        parts = cluster.epoch(epoch)
+        for part in parts.values():
+            part.discard(range(1000))
+        for name, part in parts.items():
+            printed = cluster.command("slice", "--epoch", epoch, "--worker", name)
+            assert part.keys == [json.loads(line) for line in printed.splitlines()]
+            assert {len(sample) for sample in part[::97]} == {40}

@@ -22,8 +22,8 @@ use super::{
     cache::{DiskPlanInput, Mode, Readable, SampleCache},
     heritage::Heritage,
     tasks::{
-        DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target, Task,
-        ValidationPart,
+        ComingSlice, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target,
+        Task, ValidationPart,
     },
     trainers::{ArrivingSlice, Repeats},
 };
@@ -62,8 +62,8 @@ pub struct EpochState {
     exchange: Option<Arc<ExchangePlan>>,
     first_later_position: Option<usize>,
     validation: Vec<ValidationPart>,
-    /// The slice that the cache was last turned towards, in training order.
-    pub coming_samples: Option<Arc<[SampleId]>>,
+    /// The slice that the cache was last turned towards.
+    pub coming_slice: Option<ComingSlice>,
 }
 
 enum Phase {
@@ -127,7 +127,7 @@ impl EpochState {
             exchange: None,
             first_later_position: None,
             validation: Vec::new(),
-            coming_samples: None,
+            coming_slice: None,
         }
     }
 
@@ -303,7 +303,16 @@ impl EpochState {
         self.released_steps().filter(|it| self.is_filling() && it.steps.start == 0 && self.spec.rounds() == 1)
     }
 
-    fn released(&self) -> Option<&SlicePlan> {
+    /// The released slice, if the cache still follows the plan that brought it.
+    pub fn just_released(&self) -> Option<&SlicePlan> {
+        let (release, _) = self.leased().filter(|_| self.released().is_none() && !self.job.is_filling)?;
+        let coming = self.coming_slice.as_ref()?;
+        coming
+            .is_of(&self.spec.as_of(release.serial), &release.portion(), &release.members)
+            .then_some(&coming.plan)
+    }
+
+    pub fn released(&self) -> Option<&SlicePlan> {
         if let Slice::Known { plan, .. } = &self.slice { Some(plan) } else { None }
     }
 
@@ -478,7 +487,7 @@ impl EpochState {
         let least_size =
             |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
-        self.coming_samples = plan.coming;
+        self.coming_slice = plan.coming;
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);

@@ -4,8 +4,9 @@ import logging
 import os
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import starmap
 from typing import TypeVar, cast
 
 import torch.distributed as dist
@@ -109,6 +110,11 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
                 log.warning("still waiting: the worker at %s %s", self._socket, problem)
                 warned = now
             time.sleep(0.05)
+
+    def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
+        if self.transform is None and type(self)._item is WorkerDataset._item:
+            return cast("list[T]", list(pairs))
+        return list(starmap(self._checked_item, pairs))
 
     def _checked_item(self, key: str, sample: bytes) -> T:
         try:

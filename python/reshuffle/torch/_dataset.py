@@ -9,7 +9,7 @@ import warnings
 import weakref
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
-from itertools import chain, starmap
+from itertools import chain
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
@@ -559,7 +559,7 @@ class Dataset(WorkerDataset[T]):
         self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items = list(starmap(self._checked_item, chain.from_iterable(part._read_in_runs(positions))))
+        items = self._checked_items(chain.from_iterable(part._read_in_runs(positions)))
         if self._discards:
             self._discards.add(part, own.read_once(positions))
         return items

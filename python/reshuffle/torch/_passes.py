@@ -11,6 +11,7 @@ from typing import Any
 
 from reshuffle._course import PEEK_BATCHES
 from reshuffle.torch._loader import Loader
+from reshuffle.torch._positions import as_run
 
 # So many shuffled indices are all even, or all odd, by chance once in 10^14 passes.
 STRIDE_SAMPLES = 48
@@ -170,8 +171,17 @@ class Asked:
         self._missed += len(self._unread)
         self._unread = set(indices)
 
+    def add_read_run(self, run: range) -> None:
+        """As `add_request` and then `add_reads`."""
+        self._is_ascending &= run.start > self._last
+        self._requests += 1
+        self._indices += len(run)
+        self._missed += len(self._unread)
+        self._last, self._unread = run[-1], set()
+
     def add_reads(self, indices: Sequence[int]) -> None:
-        self._unread.difference_update(indices)
+        if self._unread:
+            self._unread.difference_update(indices)
 
     def is_read_in_order(self) -> bool:
         # The latest request may be under way in another process, unless the trainer has had no other batch.
@@ -196,14 +206,18 @@ class LoaderPass(Pass):
     def add(self, indices: Sequence[int], request: object) -> None:
         """Counts a read. A wrapper dataset may make several for one `request` of the loader."""
         previous, self._request = self._request, request
+        run = indices if isinstance(indices, range) else None
         if request is not previous:
             self._requests += 1
-            self._asked.add_request(request)
+            if run and isinstance(request, list) and as_run(request, self.length) == run:
+                self._asked.add_read_run(run)
+            else:
+                self._asked.add_request(request)
             self._items_requested += _count(request)
             self.batch_size = self.loader.batch_size or max(self.batch_size, _count(request))
         self._asked.add_reads(indices)
-        if isinstance(indices, range) and not self._is_read:
-            self._add_run(indices)
+        if run and not self._is_read:
+            self._add_run(run)
             return
         for index in indices:
             self._add_index(index)

@@ -27,7 +27,8 @@ pub use self::{
     },
     list::{ListCause, ListTask, Listed},
     plan::{
-        EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target, ValidationPart,
+        ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target,
+        ValidationPart,
     },
     serve::{ServeTask, Served},
     task::{

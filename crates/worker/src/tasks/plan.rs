@@ -39,7 +39,7 @@ pub struct Planner {
     /// Our slice of the last rest of an epoch that was planned for, which is needed again when that is released.
     rest: Option<(Portion, Membership, SlicePlan)>,
     /// Likewise, of the last goal.
-    coming: Option<(Portion, Membership, SlicePlan)>,
+    coming: Option<ComingSlice>,
 }
 
 pub struct PlanTask {
@@ -64,8 +64,7 @@ pub struct PlanOutcome {
 pub struct EpochPlan {
     /// This worker's slice of the release. Absent if it has none.
     pub released: Option<SlicePlan>,
-    /// Its slice of the goal, in training order, so that it can be listed before its release.
-    pub coming: Option<Arc<[SampleId]>>,
+    pub coming: Option<ComingSlice>,
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
@@ -125,6 +124,22 @@ pub struct SlicePlan {
     /// Present if the job has readers.
     pub steps: Option<Arc<StepTable>>,
     pub repeats: Arc<Repeats>,
+}
+
+/// This worker's slice of the goal, which is listed before its release.
+#[derive(Clone)]
+pub struct ComingSlice {
+    /// A change of the corpus may give the same portion another slice.
+    spec: JobSpec,
+    portion: Portion,
+    members: Membership,
+    pub plan: SlicePlan,
+}
+
+impl ComingSlice {
+    pub fn is_of(&self, spec: &JobSpec, portion: &Portion, members: &Membership) -> bool {
+        (&self.spec, &self.portion, &self.members) == (spec, portion, members)
+    }
 }
 
 impl SlicePlan {
@@ -273,19 +288,22 @@ impl PlanTask {
         self.slice_of(&release.portion(), &release.members)
     }
 
-    fn coming_slice(&mut self) -> Option<Arc<[SampleId]>> {
+    fn coming_slice(&mut self) -> Option<ComingSlice> {
         let (portion, _) = self.target.goal.clone().filter(|_| !self.target.is_filling)?;
         let members = self.target.members.clone();
-        let slice = self.slice_of(&portion, &members)?;
-        let (.., slice) = self.planner.coming.insert((portion, members, slice));
-        Some(slice.samples.clone())
+        let plan = self.slice_of(&portion, &members)?;
+        Some(
+            self.planner
+                .coming
+                .insert(ComingSlice { spec: self.spec.clone(), portion, members, plan })
+                .clone(),
+        )
     }
 
     fn slice_of(&mut self, portion: &Portion, members: &Membership) -> Option<SlicePlan> {
-        if let Some((of, among, slice)) = &self.planner.coming
-            && (of, among) == (portion, members)
+        if let Some(coming) = self.planner.coming.as_ref().filter(|it| it.is_of(&self.spec, portion, members))
         {
-            return Some(slice.clone());
+            return Some(coming.plan.clone());
         }
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;

@@ -12,14 +12,19 @@ use reshuffle_wire::{
 use super::{
     TrainerSessions, Waiter,
     barrier::Ask,
+    listing::Listing,
     lookup::{Lookup, LookupPhase},
     position_in,
     rounds::Admission,
 };
-use crate::{cache::SampleCache, epoch::EpochState};
+use crate::{cache::SampleCache, epoch::EpochState, tasks::SlicePlan};
 
 const MUST_DISCARD: &str = "the disk is full of samples that were never discarded; with --rounds, read the slice in order \
      and discard each sample once it is read (part.discard(i), or Dataset(discard=True))";
+
+/// Planning the next epoch takes a microsecond or more a sample, so a long slice is handed over meanwhile. A short one
+/// waits for that plan, which may move its samples.
+const LONG_SLICE_SAMPLES: usize = 20_000;
 
 /// A response, and the list that goes with it.
 pub struct Answer {
@@ -81,7 +86,20 @@ impl TrainerSessions {
                 unreachable!("no such request waits here")
             }
         };
-        let slice = state.released_samples().filter(|_| self.lease_file.says(lease))?;
+        if !self.lease_file.says(lease) {
+            return None;
+        }
+        if let Some(plan) = state.just_released().filter(|plan| plan.samples.len() >= LONG_SLICE_SAMPLES) {
+            let wants_it_all = matches!(waiter.request, Request::Epoch { .. } | Request::Reopen { .. });
+            let list =
+                self.listings.coming().filter(|it| wants_it_all && it.is_all_readable())?.list().clone();
+            self.note_handover(&waiter.request, state);
+            return Some(Answer {
+                response: Response::Slice(self.header(release, lease, plan, state)),
+                list: Some(list),
+            });
+        }
+        let (plan, slice) = state.released().zip(state.released_samples())?;
         if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice()) {
             match self.rounds.admit(position as usize, slice, &self.discards, cache) {
                 Admission::Answer => {}
@@ -116,21 +134,23 @@ impl TrainerSessions {
                 lookup.whole_slice(&mut waiter.phase)
             }
         };
-        if is_fit && let Request::Epoch { rank, .. } = waiter.request {
-            // A rank that begins the epoch anew may have been restarted because of a bad disk.
-            if !self.served_ranks.insert(rank.index) {
-                lookup.listing.recheck();
-            }
-            self.barrier.holders.insert(rank.of);
-            self.holdings.forget_those_ahead(state);
-        }
-        is_fit.then(|| Answer {
-            response: Response::Slice(self.header(release, lease, slice.len(), state)),
-            list,
+        is_fit.then(|| {
+            self.note_handover(&waiter.request, state);
+            Answer { response: Response::Slice(self.header(release, lease, plan, state)), list }
         })
     }
 
-    fn header(&self, release: &Release, lease: Lease, count: usize, state: &EpochState) -> SliceHeader {
+    fn note_handover(&mut self, request: &Request, state: &EpochState) {
+        let Request::Epoch { rank, .. } = request else { return };
+        // A rank that begins the epoch anew may have been restarted because of a bad disk.
+        if !self.served_ranks.insert(rank.index) {
+            self.listings.released().into_iter().for_each(Listing::recheck);
+        }
+        self.barrier.holders.insert(rank.of);
+        self.holdings.forget_those_ahead(state);
+    }
+
+    fn header(&self, release: &Release, lease: Lease, plan: &SlicePlan, state: &EpochState) -> SliceHeader {
         SliceHeader {
             lease,
             job: state.spec.order_id(),
@@ -139,10 +159,10 @@ impl TrainerSessions {
             epoch_offset: state.spec.epoch_offset(),
             members: release.members.clone(),
             worker: self.name.clone(),
-            count: count as u32,
+            count: plan.samples.len() as u32,
             corpus_samples: state.spec.sizes.samples(),
-            rest: state.released_rest().cloned(),
-            steps: state.released_steps().cloned(),
+            rest: plan.rest.clone(),
+            steps: plan.steps.as_deref().cloned(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         }

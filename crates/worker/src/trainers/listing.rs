@@ -37,6 +37,7 @@ pub struct Listing {
     samples: Arc<[SampleId]>,
     list: Arc<List>,
     states: Vec<EntryState>,
+    readable: usize,
     is_being_read: Vec<bool>,
     /// The positions that are at least [`EntryState::Current`], by their samples.
     current: HashTable<u32>,
@@ -76,6 +77,7 @@ impl Listing {
                 List::private(len)
             })),
             states: vec![EntryState::Absent; len],
+            readable: 0,
             is_being_read: vec![false; len],
             current: HashTable::with_capacity(len),
             departures: cache.watch_departures(),
@@ -106,6 +108,10 @@ impl Listing {
     /// By position.
     pub fn states(&self) -> &[EntryState] {
         &self.states
+    }
+
+    pub fn is_all_readable(&self) -> bool {
+        self.readable == self.samples.len() && !self.is_behind()
     }
 
     /// Whether some entry may still be readable though its sample has left.
@@ -267,7 +273,8 @@ impl Listing {
     }
 
     fn set_state(&mut self, position: usize, state: EntryState) {
-        self.states[position] = state;
+        self.readable -= usize::from(mem::replace(&mut self.states[position], state) == EntryState::Readable);
+        self.readable += usize::from(state == EntryState::Readable);
         self.list.set_readable(position, state == EntryState::Readable);
     }
 }

@@ -77,6 +77,8 @@ pub struct TrainerSessions {
     /// The local ranks that have been handed the released slice.
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
+    /// Positions that were discarded before the cache followed a plan for their slice.
+    early_discards: Vec<u32>,
     read_wait: ReadWait,
     rounds: Rounds,
     waiters: BTreeMap<LinkId, Waiter>,
@@ -142,6 +144,7 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
+            early_discards: Vec::new(),
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
@@ -191,6 +194,12 @@ impl TrainerSessions {
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
         let is_current = state.leased().is_some_and(|(_, current)| current == lease);
+        if state
+            .just_released()
+            .is_some_and(|plan| is_current && self.early_discards.len() < plan.samples.len())
+        {
+            self.early_discards.extend(positions);
+        }
         let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
         for &position in positions {
             self.discards.add(position as usize, slice, cache);
@@ -292,6 +301,9 @@ impl TrainerSessions {
         self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, state.released_repeats(), cache);
+            for position in mem::take(&mut self.early_discards) {
+                self.discards.add(position as usize, slice, cache);
+            }
         }
         if let Some(slice) = state.arriving_slice() {
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
@@ -391,6 +403,7 @@ impl TrainerSessions {
             self.slice_use = SliceUse::NotBegun;
             self.listings.forget_released();
             self.served_ranks.clear();
+            self.early_discards = Vec::new();
             self.barrier.holders.clear();
             self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {

@@ -23,6 +23,10 @@ impl SliceListings {
         self.released.as_mut()
     }
 
+    pub fn coming(&self) -> Option<&Listing> {
+        self.coming.as_ref()
+    }
+
     pub fn forget_released(&mut self) {
         self.released = None;
     }
@@ -39,7 +43,7 @@ impl SliceListings {
             let prepared = self.coming.take_if(|listing| listing.adopt(samples));
             self.released = prepared.or_else(|| Some(Listing::new(samples.clone(), self.new_list, cache)));
         }
-        let coming = state.coming_samples.as_ref();
+        let coming = state.coming_slice.as_ref().map(|it| &it.plan.samples);
         self.coming.take_if(|listing| !coming.is_some_and(|samples| listing.adopt(samples)));
         let has_arrived =
             state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
