@@ -5,6 +5,7 @@ mod format;
 mod parts;
 mod read;
 mod shared;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -16,4 +17,5 @@ pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};
 pub use read::Manifest;
 pub use shared::SharedManifest;
+pub(crate) use tally::Tally;
 pub(crate) use write::{Draft, beside};
