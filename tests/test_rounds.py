@@ -1,10 +1,12 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
 import pytest
+from torch.utils.data import DataLoader
 
 from cluster import in_parallel, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
+from reshuffle.torch import Dataset
 
 SMALL_DISKS = ["--readers", 8, "--rounds", 8, "--spare", 0.25]
 
@@ -28,6 +30,26 @@ def test_a_rank_that_runs_ahead_of_a_full_disk_gets_its_samples(up, corpus):
     for part in cluster.epoch(3).values():
         assert read(part) == planned(cluster, corpus, part)
     train(cluster, corpus, range(4, 5))
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
+    cluster = up(2, *SMALL_DISKS, "--transport", transport)
+    parts = cluster.epoch(0).values()
+    listed = [list(zip(part.keys, part.sizes, strict=True)) for part in parts]
+    assert listed == [[(key, len(it)) for key, it in samples] for samples in in_parallel(read, parts)]
+    assert passes(cluster, corpus, range(1))[0] < 1.08
+
+
+def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
+    cluster = up(1, *SMALL_DISKS, "--validation", "class6/*")
+    dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, sample: (key, sample))
+    training = {key: sample for key, sample in corpus.items() if not key.startswith("class6/")}
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        loader = DataLoader(dataset, batch_size=16, num_workers=3, collate_fn=list)
+        assert sorted(item for batch in loader for item in batch) == sorted(training.items())
+    assert passes(cluster, training, range(1, 2))[0] < 0.85
 
 
 def test_trainers_that_never_discard_are_told_to(up, corpus):

@@ -67,7 +67,7 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use reshuffle_wire::message::LENGTH_BYTES;
+    use reshuffle_wire::{message::LENGTH_BYTES, pool::Buffer};
 
     use super::*;
     use crate::incoming::Buffers;
@@ -83,7 +83,7 @@ mod tests {
         now: Time,
         budget: usize,
         buffers: &mut Buffers,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<()> {
         end.reader.read(now, &**end.stream.as_ref().unwrap(), budget, buffers);
         end.reader.take_messages(messages)

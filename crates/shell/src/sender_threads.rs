@@ -1,4 +1,4 @@
-//! A sender's threads: one that plans, several that encode, and some for fingerprints and for parity.
+//! A sender's threads: one that plans, several that encode, and some for checking labels and for parity.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -24,7 +24,7 @@ pub struct SenderThreads {
     lead_bytes: u64,
     to_plan: Sender<Box<PlanTask>>,
     to_encode: Sender<Box<Batch>>,
-    to_fingerprint: Sender<Task>,
+    to_check: Sender<Task>,
     to_repair: Sender<Task>,
     finished: Receiver<Task>,
 }
@@ -55,7 +55,7 @@ impl SenderThreads {
             }
             to_run
         };
-        let [to_fingerprint, to_repair] =
+        let [to_check, to_repair] =
             ["fingerprint", "parity"].map(|name| start(name, encoders.min(MOST_OTHER_THREADS)));
         let lead_bytes = if encoder.reads_ahead() { LEAD_BYTES } else { 0 };
         Self {
@@ -64,7 +64,7 @@ impl SenderThreads {
             lead_bytes,
             to_plan,
             to_encode,
-            to_fingerprint,
+            to_check,
             to_repair,
             finished,
         }
@@ -121,7 +121,7 @@ impl TaskPool for SenderThreads {
             Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),
             Task::Encode(batch) => self.to_encode.send(batch).expect("the encoders outlive the pool"),
             Task::Parity(_) => self.to_repair.send(task).expect("the threads outlive the pool"),
-            Task::Fingerprint(_) => self.to_fingerprint.send(task).expect("the threads outlive the pool"),
+            Task::CheckLabels(_) => self.to_check.send(task).expect("the threads outlive the pool"),
         }
     }
 

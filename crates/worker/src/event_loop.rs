@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, WorkerInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
     message,
+    pool::Buffer,
     record::{HolderSummary, Seat, seat_of},
     relay::ToRelay,
 };
@@ -386,7 +387,8 @@ impl Worker {
             out,
         );
 
-        let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
+        let vouchers = &self.receiver.transport.vouchers;
+        let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = state.cache_mode();
@@ -403,6 +405,7 @@ impl Worker {
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
+        self.receiver.fetch_labels(now, self.trainers.missing_names.to_fetch(now, released), out);
         due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();
@@ -458,8 +461,7 @@ impl Machine for Worker {
                 self.record.note_change();
             }
         } else if self.receiver.transport.has(link) {
-            let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
-            self.receiver.transport.receive(now, link, &body, cache, out);
+            self.receive_owned(now, link, Vec::from(body).into(), out);
         } else if let Some(cache) =
             self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
         {
@@ -474,6 +476,14 @@ impl Machine for Worker {
         }
     }
 
+    fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
+        if self.turning.is_some() || !self.receiver.transport.has(link) {
+            return self.receive(now, link, body.share(), out);
+        }
+        let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
+        self.receiver.transport.receive(now, link, body, cache, out);
+    }
+
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if let Some(put_off) = &mut self.turning {
             return put_off.push(Event::PeerMessage(link, body));
@@ -484,6 +494,7 @@ impl Machine for Worker {
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
         self.master.receive_part(now, link);
         self.receiver.transport.receive_part(now, link, bytes, out);
+        self.receiver.peers.receive_part(link, bytes);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {

@@ -20,12 +20,14 @@ use reshuffle_wire::{
 
 use super::{
     cache::SampleCache,
+    receive::Vouchers,
+    reputation::Reputation,
     tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
 };
 
 /// A caller that has no use for its place for this long loses it. If it lives, it dials again.
 pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
-const IDLE_BUFFER_BYTES: usize = 8 << 20;
+const IDLE_BUFFER_BYTES: usize = 24 << 20;
 
 pub struct PeerServer {
     /// Absent until a master has named this transport.
@@ -38,6 +40,7 @@ pub struct PeerServer {
     has_turn: bool,
     pacer: Pacer,
     buffers: Pool,
+    reputation: Reputation,
 }
 
 struct Caller {
@@ -54,7 +57,16 @@ struct Caller {
 impl PeerServer {
     pub fn new() -> Self {
         let (callers, pacer, buffers) = (BTreeMap::new(), Pacer::default(), Pool::keeping(IDLE_BUFFER_BYTES));
-        Self { listener: None, callers, exchange: None, reads: 0, has_turn: false, pacer, buffers }
+        Self {
+            listener: None,
+            callers,
+            exchange: None,
+            reads: 0,
+            has_turn: false,
+            pacer,
+            buffers,
+            reputation: Reputation::default(),
+        }
     }
 
     /// Takes a master's word on how samples travel.
@@ -129,11 +141,13 @@ impl PeerServer {
             ToPeer::Receipt(samples) => {
                 // Under another plan they may be owed to somebody else.
                 if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
+                    cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
                     for sample in samples {
                         cache.hand_over(sample.into());
                     }
                 }
             }
+            ToPeer::TooSlow => self.reputation.hear_complaint(now),
             _ => return Err(Malformed("message from a peer")),
         }
         Ok(())
@@ -160,6 +174,7 @@ impl PeerServer {
         now: Time,
         exchange: Option<ExchangeId>,
         cache: &mut SampleCache,
+        vouchers: &Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -167,7 +182,8 @@ impl PeerServer {
         self.callers.retain(|&link, caller| {
             if !caller.is_welcomed && Some(caller.exchange) == exchange {
                 (caller.is_welcomed, caller.active_at) = (true, now);
-                out.send(link, &FromPeer::Welcome { needs_receipts: cache.plan().needs_receipts() });
+                let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
+                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()
@@ -177,7 +193,7 @@ impl PeerServer {
             }
             stays
         });
-        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, pool)).flatten();
+        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten();
         cache.set_is_being_read(self.reads > 0);
         due_at
     }
@@ -192,7 +208,13 @@ impl PeerServer {
         mem::take(&mut self.has_turn) || !cache.is_moving()
     }
 
-    fn begin_reads(&mut self, now: Time, cache: &SampleCache, pool: &mut dyn DiskPool) -> Option<Time> {
+    fn begin_reads(
+        &mut self,
+        now: Time,
+        cache: &SampleCache,
+        vouchers: &Vouchers,
+        pool: &mut dyn DiskPool,
+    ) -> Option<Time> {
         while self.reads < MOST_SERVES {
             let waiting = self
                 .callers
@@ -207,7 +229,8 @@ impl PeerServer {
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            pool.submit(Task::Serve(ServeTask { caller: link, labels, stripe, buffers }));
+            let vouchers = samples.into_iter().filter_map(|it| Some((it, vouchers.of(it)?))).collect();
+            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None
     }
@@ -215,6 +238,7 @@ impl PeerServer {
 
 /// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
 fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
+    cache.store().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
     let mut bytes = 0;
     samples.retain(|&sample| {
         let with_it = bytes + cache.store().size_of(sample).unwrap_or(0).min(MAX_PAYLOAD_BYTES);

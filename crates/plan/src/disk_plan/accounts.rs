@@ -63,13 +63,16 @@ impl DiskPlan {
     /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
     /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
     pub fn new(
-        share: Share,
+        mut share: Share,
         sizes: &SizeProfile,
         budget: Budget,
         held: impl IntoIterator<Item = (RecordId, u64)>,
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
+        // In ascending order, each pass below sweeps the entries once.
+        share.holdings.sort_by_key(|holding| holding.record);
+        share.owed.sort_unstable();
         let held: Vec<_> = held.into_iter().collect();
         let placed =
             share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
@@ -314,9 +317,11 @@ impl DiskPlan {
         let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
         let before = std::mem::replace(entry, Entry { size, ..*entry });
         self.totals.replace(&before, entry);
-        // With rounds the budget does not follow what trainers ask for, or it would grow to their whole slice.
         if entry.pinned && !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(self.totals.pinned_bytes());
+        } else if entry.pinned && !matches!(self.budget, Budget::Fixed(_)) {
+            // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
+            self.budget = self.budget.at_least(size.saturating_add(self.validation_bytes()));
         }
     }
 

@@ -204,7 +204,7 @@ impl MulticastTransport {
             self.share.count_sent(sent_bytes);
             self.throughput.count(now, sent_bytes);
         }
-        self.departures.flush_unless_busy(out);
+        self.departures.flush_unless_busy(&self.throughput, out);
     }
 
     /// Returns the bytes on the wire.
@@ -215,7 +215,7 @@ impl MulticastTransport {
         out: &mut Outbox,
     ) -> u64 {
         let wire_bytes = burst.sealed_bytes() as u64 + burst.datagrams() as u64 * datagram_wire_bytes(0);
-        self.departures.add(group, burst, out);
+        self.departures.add(group, burst, &self.throughput, out);
         self.links.counters.count(purpose, 0, wire_bytes);
         wire_bytes
     }
@@ -263,7 +263,7 @@ impl MulticastTransport {
             self.depart(burst, if chunk.is_some() { Purpose::Stream } else { Purpose::Repair }, out);
         self.receiver_pace.charge(now, &route.links, wire_bytes);
         if !transmission.is_done() {
-            self.queue.resume(transmission);
+            self.queue.resume(transmission, self.links.workers.len());
         } else if let Some((chunk, block)) = chunk.zip(transmission.burst.announcement) {
             self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
             // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
@@ -350,7 +350,7 @@ impl Transport for MulticastTransport {
                 }
                 self.greet(now, link, name, out);
             }
-            Heard::Malformed | Heard::Request(Event::AskFingerprints { .. }) => self.hang_up(now, link, out),
+            Heard::Malformed | Heard::Request(Event::CheckLabels { .. }) => self.hang_up(now, link, out),
             Heard::Request(event) => {
                 if let Event::Repair { request, .. } = &event {
                     self.rate.count_lost(link, request.block.number, request.missing.len());

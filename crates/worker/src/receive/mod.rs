@@ -5,6 +5,7 @@
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
 //! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
 //! | this one | when the stream has truly ended |
@@ -12,11 +13,13 @@
 mod backoff;
 mod fetch;
 mod gaps;
+mod labels;
 mod multicast;
 mod peers;
 #[cfg(test)]
 mod tests;
 mod upstream;
+mod vouchers;
 
 use std::ops::Range;
 
@@ -24,7 +27,8 @@ use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
 use reshuffle_wire::relay::ToRelay;
 
-use self::{fetch::Fetcher, gaps::GapFinder, peers::PeerTransport, upstream::Upstream};
+pub use self::vouchers::Vouchers;
+use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
 use super::cache::{Mark, SampleCache};
 
@@ -32,6 +36,7 @@ pub struct Receiver {
     pub transport: Upstream,
     pub peers: PeerTransport,
     fetcher: Fetcher,
+    labels: LabelFetcher,
     stream: StreamPhase,
     gaps: GapFinder,
 }
@@ -59,6 +64,7 @@ impl Receiver {
             transport: Upstream::new(),
             peers: PeerTransport::default(),
             fetcher: Fetcher::default(),
+            labels: LabelFetcher::default(),
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
         }
@@ -100,6 +106,11 @@ impl Receiver {
             }
         }
         self.fetcher.complete_drafts(cache);
+    }
+
+    /// They come to the cache, as blocks with no packets.
+    pub fn fetch_labels(&mut self, now: Time, samples: &[SampleId], out: &mut Outbox) {
+        self.labels.poll(now, samples, &mut self.transport, out);
     }
 
     pub fn end_is_announced(&mut self) {
@@ -144,7 +155,9 @@ impl Receiver {
             self.transport.hold_back(now, out);
         }
         for fetch in self.transport.poll(now, hello, out) {
-            self.fetcher.transport_has_ended(fetch, cache);
+            if !self.labels.has_ended(fetch) {
+                self.fetcher.transport_has_ended(fetch, cache);
+            }
         }
     }
 
@@ -157,12 +170,13 @@ impl Receiver {
         out: &mut Outbox,
     ) -> Option<Time> {
         self.transport.set_early_start(reading.early_start);
+        self.transport.is_read_waiting = !reading.awaited.is_empty();
         while let Some(next) = self.next_phase(now, cache, out) {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;
         }
         let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
-        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache));
+        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache, out));
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
