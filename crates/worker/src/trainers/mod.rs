@@ -83,7 +83,7 @@ pub struct TrainerSessions {
     /// Positions that were discarded before the cache followed a plan for their slice.
     early_discards: Vec<u32>,
     read_wait: ReadWait,
-    rounds: Rounds,
+    pub rounds: Rounds,
     pub missing_names: MissingNames,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
