@@ -1,0 +1,51 @@
+# One list for all trainers
+
+Every trainer process was sent the slice's keys, hashes and places in pages. At 2 million samples that was 432 MB and 25 s each.
+
+| option | outcome |
+|---|---|
+| a file in the worker's folder | not built: it passes the 128 bytes of bookkeeping a sample, fails on a full disk, and cutting it short kills trainers with SIGBUS |
+| positions that point into the store's index | not built: a second system call for each read, and a discard would take the key with it |
+| **a sealed memfd, passed over the socket** | chosen: no disk, no name, and it outlives the worker |
+
+A list is a table of 8-byte pointers, and records that are appended and never changed. Tasks fill it, 32,768 positions at a time, as soon as the coming slice is on the disk.
+The store names each sample that leaves or moves, and the loop clears one bit of its pointer.
+
+`python benchmarks/long_slice.py --epochs 2 --train-s 4`, three runs at 342788aa on 26 cores of an EPYC VM, whose other six were busy: one worker, eight ranks, 2 million samples.
+
+| | |
+|---|---|
+| from the release until the last rank has its slice, after training | 0.31 / 0.09 / 0.05 s |
+| the same in the first epoch, where trainers ask before the list is made. It may include the job's start | 7.8 / 5.5 / 5.3 s |
+| a new process, until its first read | 8 / 6 / 1 ms; in the first epoch 0.22 / 0.16 / 0.15 s |
+| a rank's own memory | under 0.1 MB |
+| the worker, its lists and all ranks, some seconds after a release | 712 to 797 MB |
+
+## What failed
+
+- **Listing ahead was not enough.** Trainers still waited 8 s on a loaded machine, for the next epoch's plan. A slice of 20,000 or more is now handed over meanwhile, and its discards are kept until the plan is in effect.
+  With that limit set to 1, 4 of 1,200 simulated jobs had a trainer ask for a sample's place without a fault, and none broke another rule. So short slices still wait.
+- **Listing samples that were not durable yet, and handing a slice over during a move,** both made trainers ask for places. The simulation found them.
+- **`RLIMIT_FSIZE` binds a memfd too.** Trying again each second hung a restarted worker under that limit. It now keeps the list on its heap, and trainers ask for each entry.
+
+## Sizes
+
+A compressed sample's length is in its header, and reading 2 million headers would be a random read each. So the worker notes the length at the end of the index record as it stores the sample, in 1 to 5 bytes.
+Older records end in zeros, which read as unknown, and only then is the sample read. A note taken from a stripe counts only once the whole sample has been hashed.
+
+## A loader's CPU
+
+`make loader-cpu` reads through a DataLoader in batches of 64. Three changes were measured only together:
+
+- Small samples are read 64 KiB to a native call, with one look at the lease.
+- They are hashed a sample to a vector lane, also with unequal sizes (`plan/src/hash/many.rs`).
+- Consecutive indices stay a `range` through positions, read checks and discards.
+
+| µs a sample | ours | LitData 0.2.78 | BLAKE3 from Python | where |
+|---|---|---|---|---|
+| 100 B | 4.7 | 5.5 | 0.8 | one run on that VM. Eight processes read 6.5 times as fast as one |
+| 100 B | 4.9 | 4.3 | 0.7 | one run on a Xeon at a load of 220, before the last savings in Python |
+| 4,000 B | 8.8 | 6.4 | 3.9 | the same |
+| 16,000 B | 20.0 | 13.2 | 9.8 | the same |
+
+So 4 KB misses its aim. There the native read and hash took 4.0 µs, and 1.1 at 100 B. The rest is Python's, much of it once a batch. Mapping the data file would save a system call and a copy, but a file that shrinks would kill its trainers.
