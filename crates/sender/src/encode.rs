@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use reshuffle_multicast::framing::{header_digest, shard_limit};
-use reshuffle_plan::{Label, bits};
+use reshuffle_plan::{Label, bits, hash::hash_each};
 use reshuffle_samples::{Corpus, ReadError, Reads, SampleReader};
 use reshuffle_wire::{
     block::{Header, MAX_PAYLOAD_BYTES},
@@ -26,6 +26,9 @@ const TURN_BYTES: usize = MAX_PAYLOAD_BYTES as usize / 2;
 const PIECE_BUFFER_BYTES: usize = 768 << 10;
 /// So much of one item is read from an object store in one request for each sample.
 const REMOTE_ITEM_BYTES: usize = 16 << 20;
+/// One such sample cannot fill the lanes of a vector, so those of several blocks are hashed side by side.
+const SMALL_SAMPLE_BYTES: u64 = 4 << 10;
+const BLOCKS_HASHED_TOGETHER: usize = 16;
 /// Holds the buffers of all the blocks that are being made, ready or crossing at 100 Gbit/s. They all come back whenever
 /// the stream pauses, and any that were freed would have their pages faulted in anew.
 const BUFFER_POOL_BYTES: usize = 384 << 20;
@@ -121,16 +124,29 @@ impl Encoder {
         }
         let mut buffer = self.buffers.take(blocks.iter().map(|it| it.layout.message_bytes()).sum());
         let (mut rest, mut made) = (&mut buffer[..], Vec::with_capacity(blocks.len()));
-        let outcome = blocks.iter().try_for_each(|block| {
-            let message =
-                rest.split_off_mut(..block.layout.message_bytes()).expect("the buffer has room for all");
-            let number = match batch.kind {
-                BatchKind::Reencode { number, .. } => number,
-                _ => self.blocks_made.fetch_add(1, Ordering::Relaxed),
-            };
-            let id = BlockId { sender: self.sender, number };
-            self.fill(message, id, block, batch)?;
-            made.push((id, pass_stripe(batch, &block.layout.header)));
+        let outcome = blocks.chunks(BLOCKS_HASHED_TOGETHER).try_for_each(|blocks| {
+            let checked = if batch.has_read_ahead() { None } else { self.read_small_samples(blocks) };
+            let mut checked = checked.as_deref();
+            for block in blocks {
+                let message =
+                    rest.split_off_mut(..block.layout.message_bytes()).expect("the buffer has room for all");
+                let number = match batch.kind {
+                    BatchKind::Reencode { number, .. } => number,
+                    _ => self.blocks_made.fetch_add(1, Ordering::Relaxed),
+                };
+                let id = BlockId { sender: self.sender, number };
+                match &mut checked {
+                    Some(checked) => {
+                        block.layout.encode(id, message, &mut self.pieces, |_, offset, into| {
+                            assert_eq!(offset, 0, "a small sample is one piece");
+                            into.copy_from_slice(checked.split_off(..into.len()).expect("all were read"));
+                            Ok(())
+                        })?
+                    }
+                    None => self.fill(message, id, block, batch)?,
+                }
+                made.push((id, pass_stripe(batch, &block.layout.header)));
+            }
             Ok(())
         });
         let mut messages = self.buffers.share(buffer);
@@ -151,6 +167,29 @@ impl Encoder {
             });
         }
         outcome
+    }
+
+    /// The blocks' samples end to end, if all are small and intact. Otherwise [`Self::fill`] takes them one by one.
+    fn read_small_samples(&self, blocks: &[OpenBlock]) -> Option<Vec<u8>> {
+        let samples = || {
+            blocks.iter().flat_map(|it| {
+                bits(it.layout.summed).map(|at| (&it.layout.header.labels[at], &it.readers[at]))
+            })
+        };
+        // A long sample makes stripes even of a block that has only its label.
+        if blocks.iter().flat_map(|it| &it.layout.header.labels).any(|label| label.size > SMALL_SAMPLE_BYTES)
+        {
+            return None;
+        }
+        let mut bytes = vec![0; samples().map(|(label, _)| label.size as usize).sum()];
+        let (mut rest, mut each) = (&mut bytes[..], Vec::new());
+        for (label, reader) in samples() {
+            let into = rest.split_off_mut(..label.size as usize)?;
+            reader.read_at(0, into).ok()?;
+            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            each.push(&*into);
+        }
+        hash_each(&each).into_iter().eq(samples().map(|(label, _)| label.hash)).then_some(bytes)
     }
 
     /// Reads, checks and frames the next block of the batch's first item.
@@ -200,7 +239,7 @@ fn open_next_blocks<'a>(corpus: &'a dyn Corpus, batch: &Batch) -> Result<Vec<Ope
             outcome => outcome?,
         };
         bytes += block.layout.message_bytes();
-        samples += block.readers.len();
+        samples += block.layout.summed.count_ones() as usize;
         let is_full = if batch.has_read_ahead() { samples >= batch.ahead.len() } else { bytes >= TURN_BYTES };
         let is_last = is_full || block.layout.header.stripes() > 1;
         blocks.push(block);

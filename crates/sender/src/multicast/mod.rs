@@ -263,7 +263,7 @@ impl MulticastTransport {
             self.depart(burst, if chunk.is_some() { Purpose::Stream } else { Purpose::Repair }, out);
         self.receiver_pace.charge(now, &route.links, wire_bytes);
         if !transmission.is_done() {
-            self.queue.resume(transmission, self.links.workers.len());
+            self.queue.resume(transmission, self.links.workers.len(), self.rate.bits_per_second());
         } else if let Some((chunk, block)) = chunk.zip(transmission.burst.announcement) {
             self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
             // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.

@@ -28,6 +28,8 @@ const MAX_TURN_DATAGRAMS: usize = 64;
 const MAX_TURN_TAKES: Duration = ms(5);
 /// A block counts against a worker's window only once all of it has gone. Until then its socket must have room for it.
 const UNFINISHED_BYTES_A_WORKER: usize = 2 << 20;
+/// In bits a second.
+const OVERFLOWS_SOCKETS_FROM: u64 = 10_000_000_000;
 /// So much waits, which keeps the link busy while the encoders are not.
 const WINDOW: Duration = ms(50);
 /// On a fast link that is cut to so many bytes, but not below a few of the timer's ticks.
@@ -76,8 +78,11 @@ impl Transmission {
         self.burst.to.listed()
     }
 
-    /// Turns relieve no port if most blocks have the same receivers, and each adds to what those must take unchecked.
-    fn blocks_taking_turns(&self, workers: usize) -> usize {
+    /// Each block in turn adds to what its receivers must take unchecked, so there are fewer if most have the same ones.
+    fn blocks_taking_turns(&self, workers: usize, bits_per_second: Option<u64>) -> usize {
+        if bits_per_second.is_some_and(|rate| rate < OVERFLOWS_SOCKETS_FROM) {
+            return BLOCKS_TAKING_TURNS;
+        }
         let receivers = self.route.as_ref().map_or(1, |route| route.links.len().max(1));
         let blocks_a_worker = (UNFINISHED_BYTES_A_WORKER / self.burst.frames.len()).max(1);
         (blocks_a_worker * workers).div_ceil(receivers).clamp(1, BLOCKS_TAKING_TURNS)
@@ -200,15 +205,16 @@ impl LinkQueue {
     }
 
     /// Takes back a transmission that has had its turn. Parity goes on at once, since an end waits behind it.
-    pub fn resume(&mut self, transmission: Box<Transmission>, workers: usize) {
+    pub fn resume(&mut self, transmission: Box<Transmission>, workers: usize, bits_per_second: Option<u64>) {
         match transmission.chunk {
             Some(_) => {
                 // All that have begun get equal turns, since a worker gives up on a block that many others overtake.
                 let has_begun = |it: &Content| matches!(it, Content::Multicast(it) if it.route.is_some());
                 let last_begun =
                     self.others.entries.iter().take(BLOCKS_TAKING_TURNS - 1).rposition(has_begun);
-                let place =
-                    last_begun.map_or(0, |at| at + 1).max(transmission.blocks_taking_turns(workers) - 1);
+                let place = last_begun
+                    .map_or(0, |at| at + 1)
+                    .max(transmission.blocks_taking_turns(workers, bits_per_second) - 1);
                 self.others.insert(place, Content::Multicast(transmission));
             }
             None => self.repairs.insert(0, Content::Multicast(transmission)),
