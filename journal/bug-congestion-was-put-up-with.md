@@ -23,7 +23,7 @@ it halves its rate once more, and looks again after 3 s. A sender that floods th
 
 **Tests.** `it_does_so_though_other_senders_hide_its_cuts_for_seconds` and `a_cut_is_as_deep_as_the_loss_though_few_requests_fall_in_the_last_interval` in `crates/node/src/sender/multicast/rate.rs`.
 
-## Still open
+## Two that were left
 
 A tester of the rate found both. They cost only time.
 
@@ -32,3 +32,10 @@ After 10 to 20 s with no multicast, at 50 Mbit/s and an MTU of 9000, the sender 
 The hold is counted in such intervals too, so at 10 Mbit/s the first trial is about 75 s longer.
 
 **Loss that wavers.** It was the same before the fix. A cut is kept whenever the loss falls after it, whatever the reason. With 5% and 30% by turns of 2 s, a sender sank from 50 Mbit/s to its floor of 1 Mbit/s, and was back 35 to 50 s after the loss had ended.
+
+**Their fix.** After four cuts that each reach a new low, the rate is doubled every 0.7 s. A full network then lets half as many frames through, and the rate goes back. Otherwise it ends where the
+descent began. In the test's model, sixteen kinds of wavering loss now leave a mean of 0.38 to 0.91 of the cap. We chose not to put up with such loss after a climb: if the network had only
+just recovered, that would flood it for 20 s the next time.
+
+A hold that ends with no loss is undone at once. And once 1.3 times what was delivered before the cut gets through, the rate rises by the time that an interval took, up to double. To do so from the start would
+overshoot a narrow link that is really full, every few seconds. Both were tried only in the model and the simulation, and not with an outage on a bridge.

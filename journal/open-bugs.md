@@ -62,8 +62,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `a_read_in_an_early_start_does_not_wait_long_after_a_wipe_and_a_reset` | A relay that had no sender [wins its rate back slowly](bug-long-waits-in-the-simulation.md#a-relay-that-had-lost-its-sender), while urgent fetches queue there. No fix has been tried. |
 | `a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay_has_seen` | The worker [finds out only after 10 s](bug-long-waits-in-the-simulation.md#a-reset-that-only-the-relay-saw). No fix has been tried. |
 | `a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice`, `a_read_in_an_early_start_does_not_wait_long_behind_two_relays` | An urgent fetch [waits behind the stream](bug-long-waits-in-the-simulation.md#an-urgent-fetch-that-was-made-twice) at the sender and at the relay, and is made again only once it has ended. No fix has been tried. |
-| `loss_that_wavers_at_any_rate_does_not_sink_the_rate` | [Each fall of the loss passes for a cut's effect](bug-congestion-was-put-up-with.md#still-open). No fix has been tried. |
-| `the_rate_is_back_soon_after_an_outage_that_ends_while_it_is_held_down` | A loss that ends [while the rate is held down](bug-congestion-was-put-up-with.md#still-open) passes for cured. No fix has been tried. |
 | `test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs` | [With nobody to ask](bug-a-sender-waited-for-the-wrong-corpus.md), a late mount and a typo look the same, and a typo must be refused. |
 | `test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back` | [A changed copy and another corpus look the same](bug-the-manifest-of-a-refused-attempt.md), and another corpus must be refused. No fix is possible. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
