@@ -357,3 +357,23 @@ def test_the_checker_notices_a_doctored_record(breach):
     lines = honest_record()
     DOCTORED[breach](lines)
     assert any(breach in found for found in judge(lines)), judge(lines)
+
+
+@pytest.mark.parametrize(
+    ("keys", "steps", "breach"),
+    [
+        ("defg", [1, 1, 1, 2], None),
+        ("degf", [1, 1, 1, 2], "at another step"),
+        ("def", [1, 1, 1], "each later sample once"),
+        ("cdefg", [0, 1, 1, 1, 2], "are not from 1"),
+    ],
+)
+def test_the_checker_holds_a_resume_from_a_step_against_the_whole_epoch(keys, steps, breach):
+    who = {"t": 1, "epoch": 0, "worker": "w0", "members": ["w0"]}
+    lines = [
+        {"kind": "job", "t": 0, "readers": 3},
+        {"kind": "got", **who, "keys": list(CORPUS), "steps": [0, 0, 0, 1, 1, 1, 2]},
+        {"kind": "resumed", **who, "keys": list(keys), "steps": steps, "saved": {"from_step": 1}},
+    ]
+    found = list(Checker(lines, CORPUS).check_steps())
+    assert any(breach in it for it in found) if breach else found == []

@@ -2,7 +2,8 @@
 
 import re
 import sys
-from itertools import chain
+from functools import partial
+from itertools import chain, islice
 
 import pytest
 import torch
@@ -11,7 +12,9 @@ from torch.utils.data import DataLoader
 from cluster import free_port
 from conftest import opener
 from framework_runs import Linear, numbers_in
+from reshuffle.torch import Dataset, EpochLoader
 from test_examples import EXAMPLES
+from test_stream_ranks import on_ranks
 
 EPOCHS = 5
 
@@ -60,6 +63,52 @@ def test_lightning_trains_and_validates_on_epochs_whose_lengths_differ(open_data
     trainer.fit(module, datamodule=Data(DataLoader(open_dataset("drop"), 6)))
     assert module.model.trained_on == list(chain(*epochs))
     assert validated_after == [sum(map(len, epochs[: it + 1])) for it in range(EPOCHS)]
+
+
+def test_lightning_resumes_a_batch_sampler(open_dataset, tmp_path):
+    import lightning
+
+    from lightning_modules import Plain
+    from reshuffle.lightning import DataModule
+
+    class Module(Plain):
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 0.01)
+
+    def fit(checkpoint=None, **limit):
+        trainer = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=2, **limit)
+        dataset, module = open_dataset("uneven"), Module(Linear())
+        data = DataModule(DataLoader(dataset, batch_sampler=dataset.batch_sampler(12)))
+        trainer.fit(module, datamodule=data, ckpt_path=checkpoint)
+        trainer.save_checkpoint(tmp_path / "saved")
+        return module.model.trained_on
+
+    whole = fit()
+    assert sorted(whole) == sorted([*range(101)] * 2)
+    assert fit(max_steps=4) + fit(tmp_path / "saved") == whole
+
+
+def read_elastically(state, stop, _rank, socket):
+    dataset = Dataset(socket, tail="drop", elastic=True, transform=lambda key, _: key)
+    loader = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(18), collate_fn=list))
+    if state:
+        loader.load_state_dict(state)
+    batches = list(islice(loader, stop))
+    loader.commit(len(batches))
+    return batches, loader.state_dict()
+
+
+def test_a_process_group_with_unequal_ranks_has_the_same_global_batches(up):
+    def train(workers, state=None, stop=None):
+        batches, states = zip(
+            *on_ranks(cluster, workers, partial(read_elastically, state, stop)), strict=True
+        )
+        return [sorted(chain(*parts)) for parts in zip(*batches, strict=True)], states[0]
+
+    cluster = up(2, "--readers", 6)
+    first, state = train(["w0", "w1", "w1"], stop=2)
+    cluster.command("members", "remove", "w0")
+    assert first + train(["w1"], state)[0] == train(["w1"])[0]
 
 
 def test_the_trainer_steps_at_the_end_of_each_such_epoch_and_resumes(open_dataset, epochs, tmp_path):

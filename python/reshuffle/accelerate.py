@@ -32,7 +32,7 @@ def prepare(
     optimizers' step commits, and `save_state` and `load_state` include the position.
 
     Args:
-        loader: Of a `reshuffle.torch.Dataset`, with a `batch_size`, and no sampler or `shuffle`.
+        loader: Of a `reshuffle.torch.Dataset`, as for `EpochLoader`.
         name: Its name in the checkpoints, by default its job. It replaces an earlier loader of that name.
         untrained: For a checkpoint that has no position. See `EpochLoader.load_state_dict`.
     """

@@ -32,7 +32,7 @@ class DataModule(LightningDataModule):
     """Trains on a DataLoader of a `reshuffle.torch.Dataset`, and keeps its position in each checkpoint.
 
     Args:
-        loader: With a `batch_size`, and no sampler or `shuffle`. It may be made before the process group.
+        loader: As for `EpochLoader`. It may be made before the process group.
         validation: The same, of a `reshuffle.torch.ValidationDataset`.
         untrained: For a checkpoint that has no position. See `EpochLoader.load_state_dict`.
     """

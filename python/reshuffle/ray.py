@@ -22,12 +22,12 @@ class TorchConfig(ray.train.torch.TorchConfig):
     """Runs `reshuffle run` on each machine that has Train workers, for as long as those live.
 
     Args:
-        corpus: As for `reshuffle run --corpus`.
+        corpus: As for `reshuffle run --corpus`. Leave it out if the flags have `--source`.
         flags: Its other flags, such as `["--credentials", "/etc/reshuffle", "--seed", "7"]`. Paths are
             those of the Train workers' machines.
     """
 
-    corpus: str | os.PathLike[str] = field(kw_only=True)
+    corpus: str | os.PathLike[str] | None = field(default=None, kw_only=True)
     flags: Sequence[str | os.PathLike[str]] = field(default=(), kw_only=True)
 
     def __post_init__(self) -> None:
@@ -48,7 +48,7 @@ class _Backend(ray.train.torch.TorchConfig().backend_cls):  # type: ignore[misc]
         ranks_by_machine: dict[str, list[int]] = {}
         for rank, (machine, _) in enumerate(places):
             ranks_by_machine.setdefault(machine, []).append(rank)
-        flags = ["--corpus", config.corpus, *config.flags]
+        flags = [*(["--corpus", config.corpus] if config.corpus else []), *config.flags]
         flags += ["--machines", str(len(ranks_by_machine))]
         # A machine that is alone stays on loopback, and so needs no credentials.
         if len(ranks_by_machine) > 1:

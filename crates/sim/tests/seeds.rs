@@ -309,6 +309,12 @@ fn a_read_in_an_early_start_does_not_wait_long_behind_two_relays() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_that_resumes_early_in_a_repeated_source_does_not_wait_long() {
+    faults_of_passing(200_000_000_197..200_000_000_198);
+}
+
+#[test]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }
