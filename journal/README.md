@@ -24,6 +24,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [What a header weighs](what-a-header-weighs.md): the bytes that each sample carries
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
 - [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait
+- [The grid's planner](the-grid-planner.md): what is pinned, its forecast, and its multicast groups
+- [A job whose corpus or order changes](a-job-that-changes.md): mixtures, additions, removals and second jobs
 - [Warnings from the forecast](warnings-from-the-forecast.md): telling a job that it will gain little
 
 ## Transports
@@ -40,6 +42,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## The worker and its disk
 
+- [The grid on real nodes](the-grid-on-real-nodes.md): stored XORs under one disk policy, legs and rounds, and the price
 - [A worker that never waits](a-worker-that-never-waits.md): the event loop and its pool of threads
 - [Reading back](reading-back.md): finding damage on the disk before a release
 - [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index
