@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, WorkerInfo, WorkerReport},
     local::{JobSummary, Refusal, Request, Response},
     message,
+    pool::Buffer,
     record::{HolderSummary, Seat, seat_of},
     relay::ToRelay,
 };
@@ -386,7 +387,8 @@ impl Worker {
             out,
         );
 
-        let serve_at = self.server.poll(now, state.exchange_id(), cache, pool, out);
+        let vouchers = &self.receiver.transport.vouchers;
+        let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
         let mode = state.cache_mode();
@@ -395,6 +397,10 @@ impl Worker {
         // Before the trainers' turn, so that what they wait for is fetched first.
         if state.is_in_effect() && state.is_filling() {
             self.receiver.fill_gaps(now, released, state.arriving_steps(), cache, out);
+        }
+        // While there is no master, the stream stands still for all. To fetch instead would send the epoch twice.
+        if !self.master.is_welcomed() || state.goal.is_none() {
+            self.trainers.rounds.expect_progress(now);
         }
         let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
@@ -459,8 +465,7 @@ impl Machine for Worker {
                 self.record.note_change();
             }
         } else if self.receiver.transport.has(link) {
-            let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
-            self.receiver.transport.receive(now, link, &body, cache, out);
+            self.receive_owned(now, link, Vec::from(body).into(), out);
         } else if let Some(cache) =
             self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
         {
@@ -475,6 +480,14 @@ impl Machine for Worker {
         }
     }
 
+    fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
+        if self.turning.is_some() || !self.receiver.transport.has(link) {
+            return self.receive(now, link, body.share(), out);
+        }
+        let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
+        self.receiver.transport.receive(now, link, body, cache, out);
+    }
+
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if let Some(put_off) = &mut self.turning {
             return put_off.push(Event::PeerMessage(link, body));
@@ -485,6 +498,7 @@ impl Machine for Worker {
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
         self.master.receive_part(now, link);
         self.receiver.transport.receive_part(now, link, bytes, out);
+        self.receiver.peers.receive_part(link, bytes);
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
