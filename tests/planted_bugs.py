@@ -92,7 +92,7 @@ BUGS = {
     "take the validation part out of the spare": [
         (
             "plan/src/disk_plan/validation.rs",
-            "slice_bytes.saturating_add(self.validation.bytes)",
+            "slice_bytes.saturating_add(self.totals.validation_bytes())",
             "slice_bytes",
         ),
     ],
@@ -247,7 +247,7 @@ BUGS = {
     "take the rest of an epoch for the whole": [
         (
             "worker/src/trainers/barrier.rs",
-            "self.portion == release.portion()",
+            "self.for_nodes(state) == release.portion()",
             "self.portion.epoch == release.epoch",
         ),
     ],
@@ -316,7 +316,9 @@ BUGS = {
     "wait for a peer for ever": [
         ("worker/src/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
     ],
-    "leave a slow owner without help": [(SPEEDS, "awaited > JUDGED_AFTER &&", "false &&")],
+    "leave a slow owner without help": [
+        (SPEEDS, ".is_some_and(is_behind)", ".is_some_and(is_behind) && false")
+    ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.stop_owing();", "")],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],

@@ -1,7 +1,7 @@
 use reshuffle_sim::{
     FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
     FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
-    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
+    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
     FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
@@ -109,6 +109,11 @@ fn the_promises_hold_for_mixtures() {
 #[test]
 fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
     assert!(faults_on_each_transport(FIRST_CHANGES_SEED, 40).contains(&Fault::ChangeCorpus));
+}
+
+#[test]
+fn the_promises_hold_with_rounds() {
+    faults_on_each_transport(FIRST_ROUNDS_SEED, 40);
 }
 
 #[test]
