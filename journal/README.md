@@ -50,6 +50,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Writing a full disk in long runs](writing-in-runs.md): the cost of scattered writes
 - [A disk that stalls](a-disk-that-stalls.md): late epochs on a shared disk
 - [Sharing a full disk](sharing-a-full-disk.md): several workers on one file system
+- [One list for all trainers](one-list-for-all-trainers.md): long slices, sizes without reading, and a loader's CPU
 - [What a tiny sample costs](tiny-samples.md): bookkeeping for samples of 500 bytes
 
 ## Trainers' idle time
