@@ -95,3 +95,8 @@ The test is `a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck`, in `cra
 
 Ballots moved seed 1007080486 onto a wait of 15.08 s. A read was waiting already for one heavy chunk when its sender was given another, marked urgent, which took two blocks in three for 11 s.
 A chunk is now urgent only if no read waits for one that its sender has in hand. The seed passes, but the tail is no thinner: with the limit at 10 s in place of 15, 3 of 284 such jobs fail, before and after.
+
+## A chunk that one multicast sender held for 12 s
+
+Seed 1000001107 once had a read wait 15.1 s, at 357 kbit/s with three senders. After a wipe the goal began again, and one sender finished nothing for 12 s, probably since it had a small
+share of the cap and the old goal's blocks still to send. The master then gave its chunk to another, which had not finished it 6 s later. Later changes moved the timing and the seed passes, but nothing mended this.
