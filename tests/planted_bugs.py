@@ -247,7 +247,7 @@ BUGS = {
     "take the rest of an epoch for the whole": [
         (
             "worker/src/trainers/barrier.rs",
-            "self.portion == release.portion()",
+            "self.for_nodes(state) == release.portion()",
             "self.portion.epoch == release.epoch",
         ),
     ],
@@ -307,7 +307,7 @@ BUGS = {
         ),
     ],
     "believe a peer's label": [
-        (VISIT, "wanted.fingerprint(part.index) != Some(label.fingerprint())", "false"),
+        ("worker/src/receive/peers/quarantine.rs", "!is_wrong", "true"),
     ],
     "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
     "free what a peer has yet to take": [
@@ -316,7 +316,9 @@ BUGS = {
     "wait for a peer for ever": [
         ("worker/src/receive/peers/owner.rs", "self.lag > self.most_lag + allowance", "false"),
     ],
-    "leave a slow owner without help": [(SPEEDS, "awaited > JUDGED_AFTER &&", "false &&")],
+    "leave a slow owner without help": [
+        (SPEEDS, ".is_some_and(is_behind)", ".is_some_and(is_behind) && false")
+    ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.stop_owing();", "")],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],

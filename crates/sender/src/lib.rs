@@ -15,8 +15,8 @@ mod batch;
 mod encode;
 mod fair_queue;
 mod fetches;
-mod fingerprints;
 mod kept_frames;
+mod label_checks;
 mod multicast;
 mod planner;
 mod pool;
@@ -29,6 +29,7 @@ mod stream;
 mod throughput;
 mod transport;
 mod unicast;
+mod vouching;
 mod watchdog;
 mod worker_links;
 
@@ -46,6 +47,7 @@ use reshuffle_wire::{
     frame::Incarnation,
     record::JobName,
     status::CorpusPaths,
+    voucher::VoucherKey,
 };
 
 pub use self::{
@@ -57,7 +59,7 @@ pub use self::{
 use self::{
     batch::BatchKind,
     fetches::{Fetch, FetchServer},
-    fingerprints::FingerprintServer,
+    label_checks::LabelChecker,
     multicast::MulticastTransport,
     read_errors::ReadErrors,
     relay_transport::RelayTransport,
@@ -75,6 +77,8 @@ const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
 const POLL_EVERY: Duration = ms(50);
 
 pub struct SenderConfig {
+    /// All senders of the job have it. In a job with credentials, nobody else does.
+    pub secret: [u8; 32],
     pub identity: Identity,
     pub job: Option<JobName>,
     pub masters: Vec<String>,
@@ -100,11 +104,13 @@ pub struct Sender {
     on_goal: OnGoal,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
+    /// The job imitates no loss of frames.
+    is_lossless: bool,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     partial_needs: PartialNeeds,
     fetches: FetchServer,
-    fingerprints: FingerprintServer,
+    labels: LabelChecker,
     repairs: RepairCache,
     read_errors: ReadErrors,
     watchdog: ReadWatchdog,
@@ -129,12 +135,13 @@ impl Sender {
             transport: Box::new(RelayTransport::new(config.identity.incarnation)),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             spec: None,
+            is_lossless: false,
             on_goal: Box::new(|_, _| ()),
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
-            fingerprints: FingerprintServer::new(),
+            labels: LabelChecker::new(VoucherKey::new(&config.secret, &config.corpus)),
             repairs: RepairCache::new(config.memory),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
@@ -177,9 +184,13 @@ impl Sender {
                 Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
             }
             TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
-            TransportKind::Peers => {
-                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
-            }
+            TransportKind::Peers => Box::new(UnicastTransport::new(
+                spec.id(),
+                self.incarnation,
+                self.memory,
+                self.labels.key(),
+                out,
+            )),
         };
         self.transport_kind = link.transport();
         Ok(())
@@ -202,6 +213,7 @@ impl Sender {
                 self.sizes.clone_from(&spec.sizes);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
+                self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
                 self.stream.abandon();
             }
             Order::OtherCorpus { corpus, line, paths } => {
@@ -254,9 +266,7 @@ impl Sender {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
-                Event::AskFingerprints { id, samples } => {
-                    self.fingerprints.accept(id, samples, transport, out)
-                }
+                Event::CheckLabels { id, claims } => self.labels.accept(id, claims, transport, out),
             }
         }
     }
@@ -264,10 +274,10 @@ impl Sender {
     fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
         while let Some(task) = self.pool.finished() {
             match task {
-                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu()),
+                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu(), self.is_lossless),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
                 Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
-                Task::Fingerprint(task) => self.fingerprints.finish(*task, &mut *self.transport, out),
+                Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),
             }
         }
     }
@@ -300,7 +310,7 @@ impl Sender {
     /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
     fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
         self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
-        self.fingerprints.give_up_if_hung(now, &mut *self.transport, out);
+        self.labels.give_up_if_hung(now, &mut *self.transport, out);
         if self.watchdog.hangs() {
             self.repairs.end_waiting(&mut *self.transport, out);
         }
@@ -335,11 +345,11 @@ impl Sender {
         let pool = &mut *self.pool;
         self.read_errors.submit(now, pool);
         self.repairs.submit(pool);
-        self.fingerprints.submit(pool);
+        self.labels.submit(pool);
         if self.read_errors.is_paused(now) {
             return;
         }
-        self.fetches.submit(pool, &self.sizes, |sample| self.read_errors.withholds(sample));
+        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| self.read_errors.withholds(sample));
         if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
         }
@@ -358,7 +368,7 @@ impl Sender {
                 .read_errors
                 .problem(now, self.is_reading())
                 .or_else(|| self.watchdog.problem())
-                .or_else(|| self.fingerprints.problem()),
+                .or_else(|| self.labels.problem()),
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
         };

@@ -8,7 +8,7 @@ use indexmap::IndexSet;
 use mio::{Waker, event::Event};
 use reshuffle_list::List;
 use reshuffle_node::{LinkId, Memory, Time};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, pool::Buffer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -184,7 +184,7 @@ impl Links {
         now: Time,
         link: LinkId,
         may_lend: bool,
-        messages: &mut Vec<Bytes>,
+        messages: &mut Vec<Buffer>,
     ) -> io::Result<()> {
         assert!(messages.is_empty(), "the last link's messages have been dealt with");
         let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };

@@ -137,7 +137,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Sent { .. }
         | ToMaster::SenderTallies(_)
         | ToMaster::NextPage => ACT_AS_SENDER,
-        ToMaster::Tallies(_) | ToMaster::CannotUseRate => ACT_AS_RELAY,
+        ToMaster::Tallies(_) | ToMaster::CannotUseRate | ToMaster::HasNoSender => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::Init
         | ToMaster::ExcuseLedgers { .. }
@@ -161,7 +161,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::DiskIsBusy
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
-        | ToRelay::AskFingerprints { .. }
+        | ToRelay::CheckLabels { .. }
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,
         ToRelay::Ping => USE_RELAY,
     }

@@ -30,4 +30,5 @@ pub mod repair;
 mod shared_link;
 pub mod status;
 pub mod version;
+pub mod voucher;
 pub mod xor;

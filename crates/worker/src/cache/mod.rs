@@ -33,10 +33,15 @@ use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+use reshuffle_wire::{
+    block::Header,
+    message::Malformed,
+    pool::{Buffer, Pool},
+    relay::MAX_FETCH_SAMPLES,
+};
 
 use self::{
     backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
@@ -60,6 +65,8 @@ pub struct SampleCache {
     is_being_read: bool,
     erasure: Erasure,
     plans: u64,
+    /// Those that have come alone.
+    labels: Vec<Label>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -107,6 +114,7 @@ impl SampleCache {
             is_being_read: false,
             erasure: Erasure::default(),
             plans: 0,
+            labels: Vec::new(),
         }
     }
 
@@ -190,12 +198,27 @@ impl SampleCache {
 
     /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
     pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
-        let (header, payload_start) = Header::parse(&block)?;
-        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(block), payload_start })
+        self.accept_from(self.buffers().lend(block), 0)
+    }
+
+    /// Takes a block that is the end of a message.
+    pub fn accept_from(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
+        let (header, header_bytes) = Header::parse(&message[start..])?;
+        let payload_start = start + header_bytes;
+        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(message), payload_start })
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
+        if block.header.packets.is_empty() {
+            self.labels.extend(block.header.labels);
+            self.labels.truncate(MAX_FETCH_SAMPLES);
+            return Ok(());
+        }
         self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn take_labels(&mut self) -> Vec<Label> {
+        std::mem::take(&mut self.labels)
     }
 
     pub fn backlog_is_full(&self) -> bool {

@@ -35,7 +35,7 @@ impl Receiver {
 
     pub(super) fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
         let (body, out) = (&message::encode(message)[LENGTH_BYTES..], &mut Outbox::default());
-        self.transport.receive(now, RELAY, body, &mut rig.cache, out);
+        self.transport.receive(now, RELAY, body.to_vec().into(), &mut rig.cache, out);
     }
 
     fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
@@ -83,6 +83,20 @@ fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
     assert!(receiver.fetches(ms(60_000), rig).is_empty() && !receiver.missed_much());
     rig.settle();
     assert!(receiver.fetches(ms(60_000), rig).is_empty() && receiver.stream == StreamPhase::Ended);
+}
+
+#[test]
+fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
+    for awaited in [&[][..], &[0]] {
+        let rig = &mut awaiting_sample_0(100);
+        let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+        let reading = Reading { early_start: Some(EarlyStart::Released), awaited, ..Reading::default() };
+        assert!(receiver.fetches_while(reading, Time::ZERO, rig).is_empty());
+        receiver.turn(ms(1000), rig, out);
+        let ping =
+            Action::Send { link: RELAY, head: message::encode(&ToRelay::Ping), tail: Default::default() };
+        assert_eq!(out.actions.contains(&ping), !awaited.is_empty());
+    }
 }
 
 #[test]
@@ -142,7 +156,7 @@ impl Asker {
 
     fn hear(&mut self, message: &[u8]) {
         let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
-        self.receiver.transport.receive(self.now, RELAY, body, &mut self.rig.cache, out);
+        self.receiver.transport.receive(self.now, RELAY, body.to_vec().into(), &mut self.rig.cache, out);
     }
 
     fn requests_after(&mut self, time: Duration) -> usize {
@@ -219,7 +233,13 @@ impl Listener {
 
     fn hears(&mut self, link: LinkId) -> bool {
         let body = message::encode(&FromRelay::Probed { number: 0 }).slice(LENGTH_BYTES..);
-        self.receiver.transport.receive(Time::ZERO, link, &body, &mut self.rig.cache, &mut self.out);
+        self.receiver.transport.receive(
+            Time::ZERO,
+            link,
+            body.to_vec().into(),
+            &mut self.rig.cache,
+            &mut self.out,
+        );
         self.receiver.transport.has(link)
     }
 
@@ -305,7 +325,7 @@ fn a_listed_relay_that_never_answers_is_named() {
 }
 
 #[test]
-fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
+fn labels_that_one_sender_does_not_check_are_shown_to_another() {
     let (rig, mut senders, out) = (&mut awaiting_sample_0(100), Upstream::new(), &mut Outbox::default());
     let listed = (0..2)
         .map(Incarnation)
@@ -314,15 +334,15 @@ fn fingerprints_that_one_sender_does_not_give_are_asked_of_another() {
     senders.poll(Time::ZERO, || ToRelay::Ping, out);
     let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
         let body = &message::encode(&answer)[LENGTH_BYTES..];
-        senders.receive(Time::ZERO, link, body, &mut rig.cache, &mut Outbox::default());
+        senders.receive(Time::ZERO, link, body.to_vec().into(), &mut rig.cache, &mut Outbox::default());
     };
     for link in [1, 2] {
         tell(&mut senders, LinkId(link), FromRelay::Probed { number: 0 });
     }
     let asked = [(); 3].map(|()| {
-        let number = senders.ask_fingerprints(vec![0], out);
+        let number = senders.check_labels(Vec::new(), out);
         let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was asked") };
-        tell(&mut senders, link, FromRelay::Fingerprints { number, fingerprints: Vec::new() });
+        tell(&mut senders, link, FromRelay::LabelsChecked { number, verdict: None });
         link.0
     });
     assert_eq!(asked, [1, 2, 1]);
@@ -341,7 +361,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
         relays.poll(Time::ZERO, || ToRelay::Ping, out);
         for link in [1, 2] {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
-            relays.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+            relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
         }
         relays.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
@@ -364,7 +384,7 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
             for link in [1, 2] {
                 let body = &message::encode(&message)[LENGTH_BYTES..];
-                senders.receive(Time::ZERO, LinkId(link), body, &mut rig.cache, out);
+                senders.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
             }
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
         };

@@ -11,8 +11,8 @@ use std::{
 };
 
 use hashbrown::HashTable;
-use reshuffle_list::List;
-use reshuffle_plan::{RecordId, SampleId};
+use reshuffle_list::{List, ListEntry};
+use reshuffle_plan::{Label, RecordId, SampleId};
 use reshuffle_wire::local::Entry;
 use rustc_hash::FxBuildHasher;
 
@@ -37,6 +37,7 @@ pub struct Listing {
     samples: Arc<[SampleId]>,
     list: Arc<List>,
     states: Vec<EntryState>,
+    readable: usize,
     is_being_read: Vec<bool>,
     /// The positions that are at least [`EntryState::Current`], by their samples.
     current: HashTable<u32>,
@@ -76,6 +77,7 @@ impl Listing {
                 List::private(len)
             })),
             states: vec![EntryState::Absent; len],
+            readable: 0,
             is_being_read: vec![false; len],
             current: HashTable::with_capacity(len),
             departures: cache.watch_departures(),
@@ -106,6 +108,10 @@ impl Listing {
     /// By position.
     pub fn states(&self) -> &[EntryState] {
         &self.states
+    }
+
+    pub fn is_all_readable(&self) -> bool {
+        self.readable == self.samples.len() && !self.is_behind()
     }
 
     /// Whether some entry may still be readable though its sample has left.
@@ -194,6 +200,33 @@ impl Listing {
         has_news
     }
 
+    fn begin_private_list(&mut self, cause: &std::io::Error, cache: &mut SampleCache) {
+        warn_of_private_list(cause);
+        *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
+        self.sweep();
+    }
+
+    /// Enters the labels of positions that are not listed yet.
+    pub fn name<'a>(&mut self, labels: impl Iterator<Item = (usize, &'a Label)>, cache: &mut SampleCache) {
+        let (positions, labels): (Vec<_>, Vec<_>) =
+            labels.filter(|&(at, _)| self.states[at] == EntryState::Absent).unzip();
+        let entry = |Label { key, hash, size, .. }: &'a Label| {
+            let original_size = (!reshuffle_compression::may_be_compressed(key)).then_some(*size);
+            ListEntry { key, hash, original_size, extents: [(0, *size)][..].into(), is_readable: false }
+        };
+        match self.list.append(labels.into_iter().map(entry)) {
+            Ok(pointers) => {
+                for (at, pointer) in positions.into_iter().zip(pointers) {
+                    self.list.publish(at, pointer);
+                    self.set_state(at, EntryState::Named);
+                    // Its sample takes another record when it comes.
+                    self.spare_records += 1;
+                }
+            }
+            Err(error) => self.begin_private_list(&error, cache),
+        }
+    }
+
     pub fn has_begun(&self, listed: &Listed) -> bool {
         self.list == listed.list
     }
@@ -206,11 +239,7 @@ impl Listing {
         let are_still_held = cache.finish_describing(listed.records);
         let entries = match listed.entries {
             Ok(entries) => entries,
-            Err(error) => {
-                warn_of_private_list(&error);
-                *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
-                return self.sweep();
-            }
+            Err(error) => return self.begin_private_list(&error, cache),
         };
         for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
             let (at, sample) = (position as usize, self.samples[position as usize]);
@@ -268,7 +297,8 @@ impl Listing {
     }
 
     fn set_state(&mut self, position: usize, state: EntryState) {
-        self.states[position] = state;
+        self.readable -= usize::from(mem::replace(&mut self.states[position], state) == EntryState::Readable);
+        self.readable += usize::from(state == EntryState::Readable);
         self.list.set_readable(position, state == EntryState::Readable);
     }
 }

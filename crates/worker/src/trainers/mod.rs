@@ -11,6 +11,7 @@
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the list of a slice, which trainers map |
 //! | `lookup` | how to get its samples ready for a trainer |
+//! | `names` | the keys of later rounds, which are fetched without their samples |
 //! | `read_wait` | how long they have waited for those |
 //! | `repeats` | the samples that the slice has more than once |
 //! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
@@ -24,6 +25,7 @@ mod holdings;
 mod lease;
 mod listing;
 mod lookup;
+mod names;
 mod read_wait;
 mod repeats;
 mod rounds;
@@ -51,6 +53,7 @@ use self::{
     lease::LeaseFile,
     listing::{Listing, POSITIONS_A_TURN},
     lookup::LookupPhase,
+    names::MissingNames,
     read_wait::ReadWait,
     rounds::Rounds,
     slice_listings::SliceListings,
@@ -77,8 +80,11 @@ pub struct TrainerSessions {
     /// The local ranks that have been handed the released slice.
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
+    /// Positions that were discarded before the cache followed a plan for their slice.
+    early_discards: Vec<u32>,
     read_wait: ReadWait,
-    rounds: Rounds,
+    pub rounds: Rounds,
+    pub missing_names: MissingNames,
     waiters: BTreeMap<LinkId, Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
@@ -111,16 +117,19 @@ impl Waiter {
 
 fn lease_in(request: &Request) -> Option<Lease> {
     match *request {
-        Request::Reopen { lease } | Request::Locate { lease, .. } | Request::Await { lease, .. } => {
-            Some(lease)
-        }
+        Request::Reopen { lease }
+        | Request::Locate { lease, .. }
+        | Request::Await { lease, .. }
+        | Request::Name { lease, .. } => Some(lease),
         _ => None,
     }
 }
 
 fn position_in(request: &Request) -> Option<u32> {
     match *request {
-        Request::Await { position, .. } | Request::Locate { position, .. } => Some(position),
+        Request::Await { position, .. }
+        | Request::Name { position, .. }
+        | Request::Locate { position, .. } => Some(position),
         _ => None,
     }
 }
@@ -142,10 +151,12 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
+            early_discards: Vec::new(),
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             rounds: Rounds::default(),
+            missing_names: MissingNames::default(),
             waiters: BTreeMap::new(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
@@ -191,6 +202,12 @@ impl TrainerSessions {
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
         let is_current = state.leased().is_some_and(|(_, current)| current == lease);
+        if state
+            .just_released()
+            .is_some_and(|plan| is_current && self.early_discards.len() < plan.samples.len())
+        {
+            self.early_discards.extend(positions);
+        }
         let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
         for &position in positions {
             self.discards.add(position as usize, slice, cache);
@@ -292,9 +309,18 @@ impl TrainerSessions {
         self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, state.released_repeats(), cache);
+            for position in mem::take(&mut self.early_discards) {
+                self.discards.add(position as usize, slice, cache);
+            }
         }
         if let Some(slice) = state.arriving_slice() {
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
+            let wanted = self.waiters.values().filter_map(|it| {
+                if let Request::Name { position, .. } = it.request { Some(position as usize) } else { None }
+            });
+            if let Some(listing) = self.listings.released() {
+                self.missing_names.follow(now, wanted, slice.samples, listing, cache);
+            }
         }
         self.listings.follow(state, cache);
         if state.is_in_effect() {
@@ -389,8 +415,10 @@ impl TrainerSessions {
         }
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
+            self.missing_names = MissingNames::default();
             self.listings.forget_released();
             self.served_ranks.clear();
+            self.early_discards = Vec::new();
             self.barrier.holders.clear();
             self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {
