@@ -9,6 +9,8 @@ import json
 import operator
 import sys
 
+from draws import Draws
+
 RULES = {
     "right_bytes": "B1 B2",
     "partition": "B1 D2",
@@ -36,6 +38,10 @@ RULES = {
     "needs_nobody": "B3 D9 D13 D38",
     "advice_works": "D29 D91",
     "stands_still": "D34 D194 D195",
+    "same_steps": "G2 G3",
+    "by_weight": "G8",
+    "corpus_is_kept": "G10 G11",
+    "erased": "G12",
     "trained_once": "D20 D66 D68",
     "all_epochs": "D68 D99",
     "launch_goes_on": "D74 D76",
@@ -58,7 +64,7 @@ def portion(event):
 
 
 def release(event):
-    return event["epoch"], event["checkpoint"], tuple(event["members"])
+    return event["epoch"], event["checkpoint"], tuple(event["members"]), *event.get("edition", ())
 
 
 class Record:
@@ -111,6 +117,9 @@ class Checker(Record):
             for position, key, _ in read["seen"]:
                 self.slices[release(self.leases[read["lease"]]), read["worker"]].setdefault(position, key)
 
+    def release_of(self, event):
+        return release(self.leases[event["lease"]])
+
     def check_reads(self):
         for read in self.of["read"] + self.of["validation"]:
             for position, key, digest in read["seen"]:
@@ -153,6 +162,8 @@ class Checker(Record):
                     got["t"],
                     f"{got['worker']} asked for {got['asked']}, and got {release(got)}",
                 )
+            if release(got) != self.release_of(got):
+                yield "one_slice", got["t"], f"{release(got)} has the lease of {self.release_of(got)}"
             if got["length"] != self.lengths[release(got)][got["worker"]]:
                 yield "one_slice", got["t"], f"{got['worker']}'s slice of {release(got)} has had two lengths"
 
@@ -191,6 +202,8 @@ class Checker(Record):
                     for position, key in self.slices[name, worker].items()
                 ):
                     yield "rest_once", t, f"in {name} {worker} did not keep its own samples, in order"
+
+    def check_validation(self):
         parts = collections.defaultdict(dict)
         # One that is no member rightly has an empty part.
         for read in [
@@ -289,7 +302,8 @@ class Checker(Record):
         for wanted, seen in by_portion.items():
             for (first, t0), (second, t1) in itertools.combinations(seen, 2):
                 both = set(first) & set(second)
-                if not both or any(self.never_left(worker, wanted, t0, t1) for worker in both):
+                stayed = not both or any(self.never_left(worker, wanted, t0, t1) for worker in both)
+                if first != second and stayed:
                     yield "one_history", t1, f"epoch {wanted[0]} was released to {first} and also to {second}"
         serials = {}
         for status in self.of["status"]:
@@ -401,7 +415,7 @@ class Checker(Record):
             if set(times) == set(name[2])
         ]
         for refusal in self.of["refused"]:
-            yield "progress", refusal["t"], "`members add` failed, though all was healed and the job went on"
+            yield "progress", refusal["t"], "a change was refused, though all was healed and the job went on"
         for expect in self.of["expect"]:
             start, end = expect["t"], expect["t"] + expect["bound"]
             if "workers" in expect:
@@ -433,6 +447,17 @@ class Checker(Record):
         for mark in self.of["bytes"][len(marks) :]:
             yield from self.budgets(mark["members"], mark["members"], (mark["began"], mark["t"]), [mark])
 
+    def default_budget(self, slices, count, t):
+        whole = sum(self.corpus[key][1] for key in self.left(0, None)[0])
+        return max(slices, default=whole) * 1.02 + self.settings["spare"] * whole / count
+
+    def most_of_uncoded(self):
+        """The share of uncoded delivery's bytes that senders may send, if any is promised."""
+        s = self.settings
+        if s["transport"] == "peers" and s["spare"] >= 0.1:
+            return 0.05
+        return 0.5 if s["scheme"] == "ring" and s["spare"] >= 2 else None
+
     def budgets(self, members, workers, calm_times, marks):
         def size(keys):
             return sum(self.corpus[key][1] for key in keys)
@@ -445,12 +470,8 @@ class Checker(Record):
         }
         # The default budget is judged only while the membership is steady, against the largest slice that was
         # seen.
-        budget = (
-            self.job["disk"]
-            or max([size(keys.values()) for keys in calm.values()], default=whole) * 1.02
-            + s["spare"] * whole / count
-            + split
-        )
+        slices = [size(keys.values()) for keys in calm.values()]
+        budget = self.job["disk"] or self.default_budget(slices, count, calm_times[1]) + split
         for disks in self.of["disks"]:
             is_judged = self.job["disk"] or calm_times[0] <= disks["t"] < calm_times[1]
             for worker in set(workers) & set(disks["bytes"]) if is_judged else ():
@@ -465,25 +486,23 @@ class Checker(Record):
                     )
         largest = max(length for _, length in self.corpus.values())
         for mark in marks if not s["loss"] and largest <= whole / count * min(s["spare"], 0.25) else ():
-            owner = {(name[0], key): worker for (name, worker), keys in calm.items() for key in keys.values()}
+            held = {(name[0], key, worker) for (name, worker), keys in calm.items() for key in keys.values()}
             moved = size(
                 key
-                for (epoch, key), worker in owner.items()
-                if mark["first"] < epoch <= mark["last"] and owner.get((epoch - 1, key)) != worker
+                for epoch, key, worker in held
+                if mark["first"] < epoch <= mark["last"] and (epoch - 1, key, worker) not in held
             )
-            most = (
-                0.05
-                if s["transport"] == "peers" and s["spare"] >= 0.1
-                else 0.5
-                if s["scheme"] == "ring" and s["spare"] >= 2
-                else None
-            )
+            most = self.most_of_uncoded()
             if most and mark["bytes"] > most * moved:
                 yield (
                     "half_the_bytes",
                     mark["t"],
                     f"senders sent {mark['bytes']} bytes, where uncoded delivery would send {moved}",
                 )
+
+
+class ReadersChecker(Draws, Checker):
+    """Judges such a job if it has readers."""
 
 
 class LaunchChecker(Record):
@@ -568,6 +587,8 @@ class LaunchChecker(Record):
 
 
 def checker_for(events):
+    if any(event["kind"] == "job" and event["settings"].get("readers") for event in events):
+        return ReadersChecker(events)
     return (LaunchChecker if any(event["kind"] == "launch" for event in events) else Checker)(events)
 
 

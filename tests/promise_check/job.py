@@ -18,6 +18,8 @@ import threading
 import time
 from pathlib import Path
 
+from reader_jobs import Curator
+
 SIZE = int(os.environ.get("PROMISE_CHECK_MEMBERS", 5))
 WORKERS = [f"w{i}" for i in range(SIZE + 1)]  # The last one is no member at first.
 NEW_MACHINE = {name: f"new-{name}" for name in WORKERS}  # Where its replacement runs.
@@ -27,6 +29,7 @@ ETCD = f"http://{IP['etcd']}:2379"
 RANKS = {name: 2 if name == "w1" else 1 for name in WORKERS}
 EVICT_AFTER = 6
 NAME = "promises"
+MIXTURE = ["train", "web"] * 3 + ["books"]
 OWN_DISK = ["m0", "m1", "w2", "w3"]  # These can lose their power alone. The others share one disk.
 # Covers a folder with a FUSE file system that never answers. Once this ends, reads there fail instead.
 STUCK_MOUNT = """
@@ -99,7 +102,8 @@ def write_corpus(folder, settings, rng):
             data = b""
         elif i in (8, 9):
             data = b"twin" * (mean // 4)
-        key = f"{'train' if is_training else 'val'}/{i}"
+        source = MIXTURE[i % len(MIXTURE)] if settings["weights"] and i >= 10 else "train"
+        key = f"{source if is_training else 'val'}/{i}"
         (folder / key).parent.mkdir(parents=True, exist_ok=True)
         (folder / key).write_bytes(data)
         corpus[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
@@ -155,6 +159,7 @@ class Job:
         self.finished = collections.defaultdict(set)
         self.positions = collections.defaultdict(set)
         self.first_seen = {}
+        self.first_got = {}
         self.top_epoch = 0
         self.originals = {}
         self.tools, self.covered, self.liar = [], [], None
@@ -194,6 +199,7 @@ class Job:
                     tuple(event["members"]),
                 )
                 self.first_seen.setdefault(release, event["t"])
+                self.first_got.setdefault((release, who[0]), event)
             elif kind == "read":
                 self.positions[self.leases[event["lease"]], who[0]].update(
                     position for position, _, _ in event["seen"]
@@ -219,7 +225,9 @@ class Job:
         ]
         self.disk = settings["disk"] and int(settings["disk"] * sum(size for _, size in corpus.values()))
         sh(self.program("operator"), "credentials", self.root / "keys")
-        sh(self.program("operator"), "index", self.root / "corpus", *self.selection)
+        self.sources = [f"--source={it}={self.root}/corpus/{it}" for it in settings["weights"] or ()]
+        sh(self.program("operator"), "index", *self.sources or [self.root / "corpus"], *self.selection)
+        self.curator = Curator(self, corpus) if settings["changes"] else None
         self.note(
             "job",
             settings=settings,
@@ -273,7 +281,10 @@ class Job:
         s, folder = self.settings, self.folder(host) if name == NAME else self.root / f"{name}-{host}"
         if host == "etcd":
             return etcd_argv(folder)
-        corpus, master = ["--corpus", self.root / "corpus", *self.selection], ["--master", self.addresses()]
+        corpus = [*(self.sources or ["--corpus", self.root / "corpus"]), *self.selection]
+        master = ["--master", self.addresses()]
+        readers = ["--readers", s["readers"], "--rounds", s["rounds"]] * bool(s["readers"])
+        weights = [f"--repeat={source}={weight}" for source, weight in (s["weights"] or {}).items()]
         if host == self.liar:
             master[1] = ",".join(f"{IP[host]}:{7500 + i}" for i in range(len(self.masters)))
         flags = {
@@ -285,7 +296,8 @@ class Job:
                 f"{IP[host]}:7400",
                 "--workers",
                 SIZE,
-                *corpus * has_corpus,
+                *(corpus + weights) * has_corpus,
+                *readers,
                 "--evict-after",
                 f"{EVICT_AFTER}s",
                 *["--etcd", ETCD] * s["etcd"],
@@ -473,6 +485,8 @@ class Job:
                 "request": request,
                 "insists": insists,
                 "start": start,
+                "has_readers": bool(self.settings["readers"]),
+                "has_rounds": self.settings["rounds"] > 1,
                 "validates": self.settings["validation"],
             }
             with open(self.root / "trainers.log", "a") as log:

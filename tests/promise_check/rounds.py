@@ -89,6 +89,10 @@ def restart_trainers(job, how):
         job.start_trainers(WORKERS, max(0, now["epoch"] - rng.randint(1, 3)), early=early)
     elif how == "redo":
         job.start_trainers(WORKERS, now["epoch"], members=job.members, early=early)
+    elif job.settings["readers"]:
+        epoch = (job.whole_releases(0) or [[0]])[-1][0]
+        step = rng.randint(1, job.settings["samples"] // job.settings["readers"])
+        job.start_trainers(WORKERS, epoch, str(step), members=job.members, early=early)
     elif whole := job.whole_releases(0):
         epoch, after, members = release = whole[-1]
         read = [job.positions[release, name] for name in members]
@@ -709,6 +713,53 @@ def corpus_grows(job):
         bounce(job, host, job.rng.choice([None, "wiped"]))
 
 
+def rot(job):
+    """Bytes change all over some workers' files, and so in samples and XORs that others are decoded with."""
+    for _ in range(job.rng.randint(1, 4)):
+        for name in job.rng.sample(job.members, job.rng.randint(1, len(job.members))):
+            fault(job, "rot", [name])
+            with contextlib.suppress(OSError), open(job.folder(name) / "reshuffle.data", "r+b") as file:
+                size = os.fstat(file.fileno()).st_size
+                for offset in job.rng.sample(range(size), min(size, job.rng.choice([30, 300]))):
+                    os.pwrite(file.fileno(), job.rng.randbytes(1), offset)
+            if job.rng.random() < 0.2:
+                bounce(job, name)
+        time.sleep(job.rng.uniform(0, 1.5))
+
+
+def corpus_changes(job):
+    """Samples are added and dropped amid other faults, and trainers may go back to an earlier epoch."""
+    for _ in range(job.rng.randint(1, 3)):
+        job.curator.change()
+        if job.rng.random() < 0.4:
+            restart_trainers(job, job.rng.choice(["go back", "redo", "elastic", "all restart"]))
+        time.sleep(job.rng.choice([0, 1]) * job.rng.random())
+        one_fault(job)
+
+
+def corpus_then_die(job):
+    """The leader confirms a change of the corpus, perhaps with a worker down or behind a cut. Then it is
+    lost, or every ledger is, or the power.
+    """
+    leader, how = job.leader()[0], job.rng.choice(["leader", "ledgers", "power"])
+    if job.rng.random() < 0.5:
+        bounce(job, job.rng.choice(job.members), stays_down=True)
+    elif job.rng.random() < 0.5:
+        split(job, [leader], job.rng.sample(WORKERS, job.rng.randint(1, len(WORKERS))))
+    job.curator.change([leader])
+    if how == "leader":
+        bounce(job, leader, job.rng.choice([None, "wiped", "old"]), stays_down=True)
+        began = time.monotonic()
+        until(lambda: len(job.whole_releases(began)) > 2, 8)
+    elif how == "ledgers":
+        for host in job.masters + ["etcd"] * job.settings["etcd"]:
+            bounce(job, host, job.rng.choice(["wiped", "old"]), stays_down=True)
+    else:
+        fault(job, "power cut")
+        job.cut_power()
+        restart_trainers(job, "all restart")
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -760,8 +811,17 @@ ROUNDS = {
     all_wiped: 0.5,
     no_corpus: 1,
     corpus_grows: 1,
+    rot: 2,
+    corpus_changes: 14,
+    corpus_then_die: 10,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
+
+
+def suits(play, settings):
+    if play in (corpus_changes, corpus_then_die):
+        return settings["changes"]
+    return play is not alone or settings["rounds"] == 1  # With rounds, no slice is ever whole on its disk.
 
 
 def follow_advice(job):
@@ -846,10 +906,23 @@ def settle(job):
     wanted = (
         job.members + [name for name in WORKERS if name not in job.members][: max(0, SIZE - len(job.members))]
     )
-    if not job.change("add", wanted):
+    if not job.change("add", wanted) or (job.curator and not job.curator.repeat_unconfirmed()):
         job.note("refused")
         return False
-    return expect(job, "progress", job.settings["bound"])
+    return expect(job, "progress", job.settings["bound"]) and (not job.curator or audit(job))
+
+
+def audit(job):
+    """Looks for dropped samples on the disks, and asks the leader for a slice of the changed corpus."""
+    # The first of the two releases since the last change may have been made before it.
+    began = time.monotonic()
+    if not until(lambda: max(job.first_seen.copy().values()) > began, 5) and not expect(
+        job, "progress", job.settings["bound"]
+    ):
+        return False
+    job.curator.search([job.folder(name) for name in WORKERS])
+    reference(job, max(job.last_got.copy().values(), key=lambda got: got["t"]), job.addresses(), *job.keys)
+    return True
 
 
 def count_bytes(job):
@@ -893,24 +966,25 @@ def calm(job):
     return True
 
 
+def reference(job, got, *where):
+    """Notes a trainer's slice as `reshuffle slice` derives it."""
+    flags = ["--epoch", got["epoch"], "--worker", got["worker"], "--members", ",".join(got["members"])]
+    if got["checkpoint"]:
+        flags += ["--from-step" if job.settings["readers"] else "--checkpoint", got["checkpoint"]]
+    job.note(
+        "reference",
+        **{field: got[field] for field in ["epoch", "checkpoint", "members", "lease"]},
+        name=got["worker"],
+        keys=[*map(json.loads, sh("reshuffle", "slice", *where, *flags).split())],
+    )
+
+
 def references(job):
-    """Some of the slices as `reshuffle slice` derives them, from the record as it was before any fault."""
+    """Some of the slices, from the record as it was before any fault or change of the corpus."""
+    changed_at = job.curator.began if job.curator else time.monotonic()
     slices = sorted(job.positions, key=str) if (job.root / "reference").exists() else []
-    for (epoch, checkpoint, members), name in job.rng.sample(slices, min(40, len(slices))):
-        flags = [
-            "--epoch",
-            epoch,
-            "--worker",
-            name,
-            "--members",
-            ",".join(members),
-            *["--checkpoint", checkpoint] * bool(checkpoint),
-        ]
-        job.note(
-            "reference",
-            epoch=epoch,
-            checkpoint=checkpoint,
-            members=members,
-            name=name,
-            keys=[*map(json.loads, sh("reshuffle", "slice", job.root / "reference", *flags).split())],
-        )
+    gots = [got for it in slices if (got := job.first_got.get(it)) and got["t"] < changed_at]
+    for host in job.masters * bool(job.curator):  # Or `slice` would ask them for the changes.
+        job.kill(host)
+    for got in job.rng.sample(gots, min(40, len(gots))):
+        reference(job, got, job.root / "reference")

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import checker
 import job as sandbox
+import reader_jobs
 import rounds
 import selftest
 
@@ -51,7 +52,13 @@ def settings_for(args, rng):
         "validation": rng.random() < 0.5,
         "upgrade_from": args.upgrade_from,
         "is_elastic": rng.random() < 0.4 and args.launches,
+        "readers": None,
+        "rounds": 1,
+        "weights": None,
+        "changes": False,
     }
+    if args.readers is not None:
+        settings |= reader_jobs.settings_for(args.readers or reader_jobs.KINDS, settings, args.members, rng)
     if args.launches:
         settings |= {"framework": rng.choice(args.frameworks), "masters": rng.choice([1, 1, 2, 3])}
         # The first launch that has a `--job`. Any after launch 1 adopts the job.
@@ -62,6 +69,7 @@ def settings_for(args, rng):
 def run_job(root, settings, choices, deadline):
     with sandbox.Job(root, settings) as job:
         goes_on = rounds.calm(job)
+        choices = {play: weight for play, weight in choices.items() if rounds.suits(play, settings)}
         # Rounds come from a generator of their own, so that timing has no say in them.
         plays = random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8)
         for play in ([rounds.upgrade] * bool(job.outdated) + plays) * goes_on:
@@ -137,6 +145,9 @@ def main():
     parser.add_argument(
         "--frameworks", nargs="+", choices=launches.FRAMEWORKS, default=launches.FRAMEWORKS, help="for those"
     )
+    parser.add_argument(
+        "--readers", nargs="*", choices=reader_jobs.KINDS, help="jobs with readers: of these kinds, or of all"
+    )
     parser.add_argument("--large-samples", action="store_true", help="of 4 MB, in every job")
     parser.add_argument(
         "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"
@@ -157,6 +168,8 @@ def main():
     )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    if args.readers is not None and (args.launches or args.upgrade_from or args.large_samples):
+        parser.error("--readers goes with none of --launches, --upgrade-from and --large-samples")
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     if args.selftest or args.inside:
         return selftest.main() if args.selftest else inside(args)

@@ -106,6 +106,57 @@ def launched(last=range(4, 8), code=0, epochs=2):
     ]
 
 
+def stepped(t, epoch, steps, members=MEMBERS):
+    """A release of a job with two readers. Each of `steps` has a key for each reader, or None for a hole."""
+    cells = {
+        name: [
+            (step, key)
+            for step, keys in enumerate(steps)
+            for reader, key in enumerate(keys)
+            if key and reader % len(members) == number
+        ]
+        for number, name in enumerate(members)
+    }
+    events = trained(t, epoch, {name: [key for _, key in cells[name]] for name in members})
+    return [it | {"steps": [step for step, _ in cells[it["worker"]]]} for it in events]
+
+
+def with_readers(*events, weight=1):
+    job = sound()[0] | {"disk": None}
+    job["settings"] |= {"readers": 2, "rounds": 4, "weights": {"train": weight}, "scheme": "grid"}
+    return [job, *events, event("end", 200)]
+
+
+def doctored_draws():
+    steps = list(zip(KEYS[::2], KEYS[1::2], strict=True))
+    first, holed, grown = stepped(10, 0, steps), [(None, KEYS[1]), *steps[1:]], [*steps, ("new/0", None)]
+    alone = [*first, event("members", 16, began=15, verb="remove", names=["w1"], code=0, text="")]
+    alone += stepped(20, 1, steps, ["w0"])
+    drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
+    add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
+    return [
+        (None, with_readers(*alone, *stepped(30, 0, steps, ["w0"]))),
+        ("same_steps", with_readers(*alone, *stepped(30, 0, steps[::-1], ["w0"]))),
+        ("same_steps", with_readers(*stepped(10, 0, [KEYS[:4], KEYS[4:]]))),
+        ("same_steps", with_readers(*stepped(10, 0, [(None, None), *steps]))),
+        ("partition", with_readers(drop | {"keys": KEYS[1:2], "code": 1}, *stepped(20, 1, holed))),
+        ("partition", with_readers(*stepped(20, 1, [*steps, steps[0]]))),
+        (None, with_readers(*stepped(10, 0, steps[:2]), *stepped(20, 1, steps[2:]), weight=0.5)),
+        ("by_weight", with_readers(*stepped(10, 0, steps[:2]), *stepped(20, 1, steps[1:3]), weight=0.5)),
+        ("by_weight", with_readers(*first, weight=0.5)),
+        (None, with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, holed))),
+        ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, steps))),
+        ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, steps))),
+        (None, with_readers(*first, drop | {"code": 1}, *stepped(20, 1, steps))),
+        (None, with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, steps))),
+        ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
+        ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, grown))),
+        ("erased", with_readers(*first, drop, event("remains", 40, file="reshuffle.data", what=KEYS[0]))),
+        (None, with_readers(*first, event("disks", 14, bytes={"w0": [12_000, 13_000]}))),
+        ("disk_budget", with_readers(*first, event("disks", 14, bytes={"w0": [12_100, 13_000]}))),
+    ]
+
+
 def main():
     halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
     removal = event("members", 36, began=35, verb="remove", names=["w1"], code=0, text="")
@@ -196,6 +247,7 @@ def main():
         ("launch_ends", launched(code=1)),
         ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),
         ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),
+        *doctored_draws(),
     ]
     failures = len(set(RULES) - {rule for rule, _ in doctored})
     for rule, events in doctored:

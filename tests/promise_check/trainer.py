@@ -116,6 +116,11 @@ def obtain(request, insists, follows, finished):
     return part
 
 
+def say_read(part, seen):
+    steps = [part.steps[position] for position, *_ in seen if me["has_readers"]]
+    say("read", lease=part.lease, seen=seen, steps=steps)
+
+
 def read(part, positions, pause=0.0, discards=False):
     """False if a read raised."""
     seen = []
@@ -125,7 +130,7 @@ def read(part, positions, pause=0.0, discards=False):
             if discards:
                 part.discard(position)
             if len(seen) > len(part) // 6:
-                say("read", lease=part.lease, seen=seen)
+                say_read(part, seen)
                 seen.clear()
                 time.sleep(pause)
         return True
@@ -133,7 +138,7 @@ def read(part, positions, pause=0.0, discards=False):
         failed("read", error, lease=part.lease)
         return False
     finally:
-        say("read", lease=part.lease, seen=seen)
+        say_read(part, seen)
 
 
 def read_again(part):
@@ -174,7 +179,10 @@ def validate():
 def train(part, start):
     # Local ranks all read the whole slice, so what one discards may cross the link again for another.
     discards = orders()["discards"] and (me["ranks"] == 1 or not orders()["idle"])
-    is_fine = read(part, range(int(start * len(part)), len(part)), rng.uniform(0, 0.04), discards)
+    positions = range(int(start * len(part)), len(part))
+    if me["has_rounds"]:  # These go on only as samples are discarded, so the ranks divide the slice.
+        positions, discards = [it for it in positions if it % me["ranks"] == me["rank"]], True
+    is_fine = read(part, positions, rng.uniform(0, 0.04), discards)
     if is_fine:
         say("done", lease=part.lease)
     if is_fine and not orders()["idle"] and rng.random() < 0.2:
