@@ -36,7 +36,12 @@ use reshuffle_plan::{
     Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool, relay::MAX_FETCH_SAMPLES};
+use reshuffle_wire::{
+    block::Header,
+    message::Malformed,
+    pool::{Buffer, Pool},
+    relay::MAX_FETCH_SAMPLES,
+};
 
 use self::{
     backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
@@ -193,8 +198,14 @@ impl SampleCache {
 
     /// Takes a whole block from a transport, which should bring no more while [`Self::backlog_is_full`].
     pub fn accept(&mut self, block: Vec<u8>) -> Result<(), Malformed> {
-        let (header, payload_start) = Header::parse(&block)?;
-        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(block), payload_start })
+        self.accept_from(self.buffers().lend(block), 0)
+    }
+
+    /// Takes a block that is the end of a message.
+    pub fn accept_from(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
+        let (header, header_bytes) = Header::parse(&message[start..])?;
+        let payload_start = start + header_bytes;
+        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(message), payload_start })
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
