@@ -118,7 +118,9 @@ impl<'a> Job<'a> {
         self.slice.as_ref().map_or(0, |slice| slice.epoch() + 1)
     }
 
+    /// Discards the last, whose room the stream may need.
     pub fn await_next_slice(&mut self) -> Result<()> {
+        self.slice.iter().try_for_each(|slice| slice.discard(0..slice.len()))?;
         let start = Instant::now();
         loop {
             thread::sleep(Duration::from_millis(100));
