@@ -98,7 +98,9 @@ impl Expected {
         let differs = self.seed.is_some_and(|it| it != found.seed)
             || self.scheme.is_some_and(|it| it != found.scheme)
             || self.spare.is_some_and(|it| it != found.spare)
-            || self.grid.is_some_and(|it| it != found.grid);
+            || self.grid.is_some_and(|key| {
+                key.zip(found.grid).map_or(key != found.grid, |(key, job)| !key.admits(job))
+            });
         differs.then(|| {
             let JobKey { seed, scheme, spare, grid, .. } = *found;
             format!("it has --seed {seed} --scheme {scheme} --spare {spare}{}", GridKey::as_last_flags(grid))

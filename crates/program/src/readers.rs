@@ -59,6 +59,13 @@ impl ReaderFlags {
         Some(GridKey::new(self.readers?, self.rounds(), weights))
     }
 
+    /// As [`Self::key`], but the flags that were left out have no say.
+    pub fn key_as_given(&self) -> Option<GridKey> {
+        let key = self.key()?;
+        let key = if self.rounds.is_none() { key.with_any_rounds() } else { key };
+        Some(if self.repeat.is_empty() { key.with_any_weights() } else { key })
+    }
+
     pub fn order(&self, seed: u64) -> OrderKey {
         OrderKey { order_seed: self.order_seed.unwrap_or(seed), epoch_offset: self.epoch_offset.unwrap_or(0) }
     }

@@ -193,6 +193,11 @@ pub struct GridKey {
     rounds: u32,
     /// A hash of the weights, unless all are 1.
     weights: Option<[u8; 8]>,
+    /// In what a master expects: the flag was left out, and the job's record decides.
+    #[serde(skip)]
+    takes_any_rounds: bool,
+    #[serde(skip)]
+    takes_any_weights: bool,
 }
 
 impl GridKey {
@@ -200,12 +205,33 @@ impl GridKey {
         let weights = BTreeMap::from_iter(weights.into_iter().filter(|&(_, weight)| weight != Weight::ONE));
         let text = String::from_iter(weights.iter().map(|(name, weight)| format!("{name}={} ", weight.0)));
         let hash = blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied();
-        Self { readers, rounds, weights: hash.filter(|_| !weights.is_empty()) }
+        Self {
+            readers,
+            rounds,
+            weights: hash.filter(|_| !weights.is_empty()),
+            takes_any_rounds: false,
+            takes_any_weights: false,
+        }
+    }
+
+    pub fn with_any_rounds(self) -> Self {
+        Self { takes_any_rounds: true, ..self }
+    }
+
+    pub fn with_any_weights(self) -> Self {
+        Self { takes_any_weights: true, ..self }
+    }
+
+    /// Whether a job with this key is one that these flags may mean.
+    pub fn admits(self, job: Self) -> bool {
+        self.readers == job.readers
+            && (self.takes_any_rounds || self.rounds == job.rounds)
+            && (self.takes_any_weights || self.weights == job.weights)
     }
 
     /// Ends a list of a job's flags.
     pub fn as_last_flags(key: Option<Self>) -> String {
-        let Some(Self { readers, rounds, weights }) = key else { return String::new() };
+        let Some(Self { readers, rounds, weights, .. }) = key else { return String::new() };
         let rounds = if rounds > 1 { format!(" --rounds {rounds}") } else { String::new() };
         format!(
             " --readers {readers}{rounds}{}",

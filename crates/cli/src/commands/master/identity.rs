@@ -30,7 +30,7 @@ impl GivenFlags {
             seed: (self.seed || !is_named).then_some(job.seed),
             spare: (self.spare || !is_named).then_some(job.spare),
             scheme: job.scheme,
-            grid: Some(job.grid.key()).filter(|key| key.is_some() || !is_named),
+            grid: if is_named { job.grid.key_as_given().map(Some) } else { Some(job.grid.key()) },
             order: (self.order || !is_named).then(|| job.grid.order(job.seed)),
             corpus: None,
         }
