@@ -45,6 +45,7 @@ impl Bands<'_> {
         let stays = |block: &Broadcast| {
             let keeper = || self.grid.reader_of(block.samples[0], tick - 1).map(|it| self.dealing.worker(it));
             band.lot().content().arrangement == Arrangement::Independent
+                && self.job.spec.has_plain_epochs()
                 && keeper() == Some(block.receivers[0])
         };
         times.filter_map(|now| self.packets(band, tick, now, braid)).filter(|block| !stays(block)).collect()
