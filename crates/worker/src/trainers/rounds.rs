@@ -4,7 +4,7 @@
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SampleId;
@@ -34,6 +34,8 @@ pub struct Rounds {
     waiting_since: Option<Time>,
     /// Whether a read has stopped waiting for the stream since then.
     fetches_ahead: bool,
+    /// The positions whose reads have found the disk full before any discard.
+    cramped_reads: BTreeSet<usize>,
 }
 
 /// Changes whenever the stream brings anything.
@@ -72,6 +74,9 @@ impl Rounds {
         cache: &mut SampleCache,
     ) {
         self.now = now;
+        if has_left || discards.has_heard_any() {
+            self.cramped_reads.clear();
+        }
         let (was, is) = (self.progress, StreamProgress::of(cache));
         // A leg may be all fetches. But those that reads have called for are no sign that it goes on.
         if (was.plans, was.awaited) != (is.plans, is.awaited) || (is.held > was.held && !self.fetches_ahead) {
@@ -106,7 +111,7 @@ impl Rounds {
             return Admission::Answer;
         };
         if cache.plan().is_pinned(sample) {
-            return make_room_for(position, slice, discards, cache);
+            return make_room_for(position, slice, discards, &mut self.cramped_reads, cache);
         }
         let is_to_come = position >= slice.begun || cache.plan().is_on_its_way(sample);
         if is_to_come {
@@ -132,7 +137,7 @@ impl Rounds {
             cache.pin(next);
         }
         self.progress = StreamProgress::of(cache);
-        make_room_for(position, slice, discards, cache)
+        make_room_for(position, slice, discards, &mut self.cramped_reads, cache)
     }
 }
 
@@ -151,12 +156,15 @@ fn make_room_for(
     position: usize,
     slice: ArrivingSlice,
     discards: &Discards,
+    cramped_reads: &mut BTreeSet<usize>,
     cache: &mut SampleCache,
 ) -> Admission {
     let sample = slice.samples[position];
-    let never_discards =
-        position > FIRST_BATCH_SAMPLES && !discards.has_heard_any() && cache.plan().holds(slice.samples[0]);
+    let never_discards = !discards.has_heard_any() && cache.plan().holds(slice.samples[0]);
     if never_discards && !cache.plan().has_room_to_pin(0) {
+        cramped_reads.insert(position);
+    }
+    if never_discards && cramped_reads.len() > FIRST_BATCH_SAMPLES {
         cache.unpin(sample);
         return Admission::NoRoom;
     }
