@@ -55,7 +55,7 @@ class Job:
         )
 
     def epoch(self) -> None:
-        assert_whole(self._cluster.epoch(next(self._epochs)), self._corpus)
+        assert_whole(self._cluster.epoch(next(self._epochs), progress=False), self._corpus)
 
     def wait_for_workers(self) -> None:
         def are_live() -> bool:
@@ -119,11 +119,11 @@ def run(job: Job) -> None:
     time.sleep(5)  # the next epoch arrives
     job.measure("idle", lambda: time.sleep(5))
     job.measure("all reconnect", job.pause_master)
-    with repeating(job.stall_some_workers):
-        job.measure("epoch, 5% stalled", job.epoch)
-        job.measure("  and a new master", epoch_with_a_new_master)
     with repeating(job.starve_master):
         job.measure("epoch, a fifth of a core", job.epoch)
+        job.measure("  and a new master", epoch_with_a_new_master)
+    with repeating(job.stall_some_workers):
+        job.measure("epoch, 5% stalled", job.epoch)
         job.measure("  and a new master", epoch_with_a_new_master)
 
 

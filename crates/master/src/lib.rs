@@ -56,7 +56,9 @@ use self::{
 /// core does not grow with the job, however many reports come.
 const DECIDE_EVERY: Duration = ms(2);
 const LATER_FOR_EACH_WORKER: Duration = Duration::from_micros(10);
+/// With no news it decides this often, or in a large job after so many of those pauses.
 const IDLE_TICK: Duration = ms(100);
+const IDLE_PAUSES: u32 = 5;
 const HEARTBEAT_EVERY: Duration = ms(500);
 const YIELD_AFTER: Duration = ms(10_000);
 
@@ -274,7 +276,7 @@ impl Master {
 
     fn decide_at(&self) -> Time {
         let pause = DECIDE_EVERY.max(LATER_FOR_EACH_WORKER * self.director.roster().members.count());
-        self.decided_at + if self.has_news { pause } else { pause.max(IDLE_TICK) }
+        self.decided_at + if self.has_news { pause } else { IDLE_TICK.max(IDLE_PAUSES * pause) }
     }
 }
 
@@ -283,7 +285,7 @@ impl Machine for Master {
         if self.is_deposed {
             return;
         }
-        self.has_news = true;
+        let had_news = mem::replace(&mut self.has_news, true);
         self.council.note_heard(now, link);
         if self.council.is_peer(link) {
             self.on_peer_message(now, link, &body, out);
@@ -293,7 +295,10 @@ impl Machine for Master {
                 Ok(message) if !is_admitted => self.on_first_message(now, link, message, out),
                 Ok(ToMaster::Vote(vote)) => self.council.take_vote(now, link, vote, out),
                 Ok(ToMaster::Leaving { term }) => _ = self.council.hear_claimed_term(None, term),
-                Ok(message) => self.director.on_message(now, link, message, out),
+                Ok(message) => {
+                    self.has_news = had_news || !self.director.is_mere_heartbeat(link, &message);
+                    self.director.on_message(now, link, message, out)
+                }
                 // A node of another version can read our version from any message.
                 Err(DecodeError::OtherVersion(other)) => {
                     self.director.answer_and_close(now, link, Order::WrongJob(other.to_string()), out)

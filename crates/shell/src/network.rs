@@ -37,6 +37,10 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const LISTENER_FOR_WORKERS: Token = Token(usize::MAX - 2);
 /// Keeps a flood of callers from starving the links.
 const ACCEPTS_PER_TURN: usize = 256;
+/// To wake for a message costs more than to read it. So a node that gathers messages sleeps this long between turns for
+/// each of its links, if that comes to the least.
+const GATHER_FOR_EACH_LINK: Duration = Duration::from_micros(1);
+const LEAST_GATHERING: Duration = Duration::from_micros(500);
 const CHECK_WORK_EVERY: Duration = Duration::from_millis(20);
 /// How often the machine hears of the messages that are on their way in.
 const TELL_OF_PARTS_EVERY: Duration = Duration::from_millis(250);
@@ -75,6 +79,7 @@ pub struct Network {
     /// The link to that master, and when it was welcomed.
     followed: Option<(LinkId, Time)>,
     uses_small_packets: bool,
+    gathers_messages: bool,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
     started: (Instant, Time),
@@ -115,6 +120,7 @@ impl Network {
             master_host: None,
             followed: None,
             uses_small_packets: false,
+            gathers_messages: false,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             next_warning_at: Time::ZERO,
@@ -191,6 +197,10 @@ impl Network {
                 || self.has_callers
                 || !self.listening.is_empty()
                 || self.multicast.as_ref().is_some_and(MulticastLink::has_work);
+            let gathering = GATHER_FOR_EACH_LINK * self.links.count() as u32;
+            if self.gathers_messages && !has_work && gathering >= LEAST_GATHERING {
+                thread::sleep(gathering);
+            }
             self.wait(
                 &mut events,
                 if has_work { Duration::ZERO } else { wake_at.saturating_sub(self.now()) },
@@ -210,6 +220,11 @@ impl Network {
             let (traffic, connections) = (self.traffic, self.links.count());
             self.inspector.answer(|| Snapshot { vitals: machine.vitals(now), traffic, connections });
         }
+    }
+
+    /// For a node with many links that carry little. With 4,000 its answers are up to 4 ms later.
+    pub fn gather_messages(&mut self) {
+        self.gathers_messages = true;
     }
 
     /// Runs `work` on another thread, and meanwhile hangs up on every caller, so that they try another

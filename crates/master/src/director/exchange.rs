@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::Stream;
-use reshuffle_wire::control::{Goal, GoalProgress, Order};
+use reshuffle_wire::{
+    control::{FromMaster, Goal, GoalProgress, Order},
+    message,
+};
 
 use super::{Director, callers::WorkerSlot, delivery::Delivery};
 
@@ -28,10 +31,12 @@ pub struct Directory {
 }
 
 impl Directory {
+    pub fn has(&self, name: &str, address: &str) -> bool {
+        self.latest.get(name).is_some_and(|number| self.changes[number].1 == address)
+    }
+
     pub fn set(&mut self, name: &str, address: &str) {
-        let latest = self.latest.get(name);
-        if address.len() > MAX_ADDRESS_BYTES || latest.is_some_and(|number| self.changes[number].1 == address)
-        {
+        if address.len() > MAX_ADDRESS_BYTES || self.has(name, address) {
             return;
         }
         let number = self.next_number();
@@ -53,13 +58,20 @@ impl Director {
         if !is_heartbeat_due && self.goal().is_none_or(|goal| goal.stream != Stream::Exchange) {
             return;
         }
-        let (next, mut orders) = (self.directory.next_number(), Vec::new());
+        // Most lack the same ones, and share one message.
+        let (next, mut messages, mut bytes) = (self.directory.next_number(), BTreeMap::new(), 0);
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome && slot.told.addresses < next) {
             let news = self.directory.changes.range(slot.told.addresses..).map(|(_, change)| change.clone());
-            orders.extend(slot.link.map(|link| (link, Order::Peers(news.collect()))));
+            let encode =
+                || message::encode(&FromMaster { term: self.term, order: Order::Peers(news.collect()) });
+            if let Some(link) = slot.link {
+                let message = messages.entry(slot.told.addresses).or_insert_with(encode);
+                bytes += message.len() as u64;
+                out.send_parts(link, message.clone(), []);
+            }
             slot.told.addresses = next;
         }
-        self.send_orders(orders, out);
+        self.count_control_bytes(bytes);
     }
 
     /// Lets workers give up what they keep for each other, once nothing else can bring them room, or only a trickle. That takes a

@@ -61,6 +61,27 @@ impl Director {
         true
     }
 
+    /// Whether nothing need be decided for this message: it repeats the last, from a node that has been heard all along.
+    pub fn is_mere_heartbeat(&self, link: LinkId, message: &ToMaster) -> bool {
+        match (self.callers.get(&link), message) {
+            (Some(Caller::Worker(name)), ToMaster::Worker(report)) => {
+                let WorkerSlot { report: last, backlog_until, .. } = &self.workers[name];
+                let is_same = |last: &WorkerReport| {
+                    *last == WorkerReport { address: None, asked_ago: last.asked_ago, ..report.clone() }
+                };
+                backlog_until.is_none()
+                    && last.as_ref().is_some_and(is_same)
+                    && report.address.as_ref().is_none_or(|address| self.directory.has(name, address))
+            }
+            (Some(Caller::Node), ToMaster::Sender(report)) => {
+                matches!(self.nodes.get(&link).map(|it| &it.kind), Some(NodeKind::Sender(last)) if last == report)
+            }
+            // These are only counted.
+            (_, ToMaster::Tallies(_) | ToMaster::SenderTallies(_)) => true,
+            _ => false,
+        }
+    }
+
     pub fn on_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
         match self.callers.get(&link) {
             Some(Caller::Worker(name)) => self.on_worker_message(now, &name.clone(), message, out),

@@ -18,6 +18,9 @@ use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 /// How often a node reports even when nothing has changed.
 pub const HEARTBEAT: Duration = ms(200);
+/// In a job of thousands, workers that wait for nothing report less often: once in so long for each worker, up to twice
+/// the usual time. That is still well within the second after which they count as silent.
+const REST_FOR_EACH_WORKER: Duration = Duration::from_micros(100);
 const REDIAL_AFTER: Duration = ms(50);
 /// All nodes lose their master at once, so each puts its next call off by a part of this, or in a large job of so much
 /// for each worker.
@@ -42,6 +45,7 @@ pub struct MasterLink {
     deadline: Time,
     /// Over how long the job's nodes spread their calls.
     spread: Duration,
+    rest: Duration,
     heartbeat_at: Time,
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
@@ -77,6 +81,7 @@ impl MasterLink {
             session: None,
             deadline: Time::ZERO,
             spread: LEAST_SPREAD,
+            rest: HEARTBEAT,
             heartbeat_at: Time::ZERO,
             avoided: None,
             search: Search::default(),
@@ -88,6 +93,7 @@ impl MasterLink {
 
     pub fn set_job_size(&mut self, workers: u32) {
         self.spread = LEAST_SPREAD.max(SPREAD_FOR_EACH_WORKER * workers);
+        self.rest = (REST_FOR_EACH_WORKER * workers).clamp(HEARTBEAT, 2 * HEARTBEAT);
     }
 
     /// The incarnation is random, and so gives each node its own place in the spread.
@@ -308,6 +314,11 @@ impl MasterLink {
     pub fn report(&mut self, now: Time, report: &ToMaster, out: &mut Outbox) {
         self.heartbeat_at = now + HEARTBEAT;
         self.send(report, out);
+    }
+
+    /// Puts off the next heartbeat, after a report of a worker that waits for nothing.
+    pub fn rest(&mut self, now: Time) {
+        self.heartbeat_at = now + self.rest;
     }
 
     pub fn send(&self, message: &ToMaster, out: &mut Outbox) {

@@ -28,6 +28,9 @@ impl Worker {
         let report = self.status(now);
         if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Worker(report.clone()), out);
+            if report.asking.is_none() && !report.has_waiting_trainer {
+                self.master.rest(now);
+            }
             self.last_report = report;
         }
         // After the report, so that the master knows of any request that was taken back before the vote.

@@ -95,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
     args.job.check_workers(members.count())?;
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
+    network.gather_messages();
     let address = node::listen(&mut network, &args.listen)?;
     let ledger = host::retry_while_disk_is_full(|| Ok(FileLedger::lock(&args.dir)?))?;
     reshuffle_monitor::endpoint::serve(&args.metrics, "master", &args.name, &network)?;
