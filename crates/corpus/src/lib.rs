@@ -15,7 +15,7 @@
 //! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
 //! | `manifest` | the record of all samples |
-//! | `staging` | the folder of staged files |
+//! | `staging` | the folder of staged files, and of mirrors of a store's objects |
 //! | `index`, `reader` | making a manifest, and reading by it |
 //! | `mixture` | several named `sources` as one corpus. It and the modules that it does that for call each other |
 
@@ -56,7 +56,7 @@ pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use reader::open;
 pub use selection::{Format, Selection, TokenWindow};
-pub use source::Patience;
+pub use source::{Patience, store_bytes, store_requests};
 pub use sources::{NamedSource, Sources};
 pub use staging::stage;
 pub use synthetic::Synthetic;

@@ -1,7 +1,14 @@
 //! A manifest joined to its storage.
 
 use std::{
-    cell::OnceCell, fs, num::NonZero, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc, thread,
+    cell::OnceCell,
+    fs,
+    num::NonZero,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
 };
 
 use reshuffle_plan::{Label, SampleId};
@@ -10,6 +17,7 @@ use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
 use crate::{
     Change, CorpusError, Location, Manifest, Synthetic,
     error::shown,
+    key::evenly_spaced,
     manifest::{Entry, Files, Origin, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
@@ -34,13 +42,17 @@ pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<A
         (outcome, _) => outcome?,
     };
     match (storage, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(FileCorpus {
-            source,
-            files: files.clone(),
-            staging: StagingFolder::new(staging),
-            open_files: OpenFiles::new(),
-            manifest,
-        })),
+        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(
+            FileCorpus {
+                source,
+                files: files.clone(),
+                staging: StagingFolder::new(staging),
+                open_files: OpenFiles::new(),
+                manifest,
+                has_mirrors: false,
+            }
+            .with_any_mirrors(),
+        )),
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
             Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
         }
@@ -55,6 +67,7 @@ struct FileCorpus {
     files: Files,
     staging: StagingFolder,
     open_files: OpenFiles,
+    has_mirrors: bool,
 }
 
 struct FileSample<'a> {
@@ -62,11 +75,22 @@ struct FileSample<'a> {
     sample: SampleId,
     file: File,
     range: Range<u64>,
+    /// Of the file as it was indexed. Any other will do, if the hash is right.
+    version: Vec<u8>,
     /// If the sample is the whole file.
     own_file: OnceCell<Option<UnsharedFile>>,
 }
 
 impl FileCorpus {
+    /// Reads from mirrors if nearly all samples have one. Otherwise it is better to read ahead from the store.
+    fn with_any_mirrors(self) -> Self {
+        let has_mirror = |sample: &SampleId| self.find(*sample).is_ok_and(|(_, it)| it.mirror().exists());
+        let probes = || evenly_spaced(self.manifest.sizes().samples());
+        let has_mirrors = self.source.remote().is_some()
+            && probes().filter(has_mirror).count() * 10 >= probes().count() * 9;
+        Self { has_mirrors, ..self }
+    }
+
     /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
     fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
         let Entry { size, hash, key, place, .. } = self.manifest.entry(sample)?;
@@ -76,7 +100,14 @@ impl FileCorpus {
         let range = place.offset..place.offset + size;
         Ok((
             Label { sample, size, hash, key },
-            FileSample { corpus: self, sample, file, range, own_file: OnceCell::new() },
+            FileSample {
+                corpus: self,
+                sample,
+                file,
+                range,
+                version: place.stamp.version,
+                own_file: OnceCell::new(),
+            },
         ))
     }
 
@@ -107,11 +138,17 @@ impl FileCorpus {
 }
 
 impl FileSample<'_> {
+    fn mirror(&self) -> PathBuf {
+        let stamp = Stamp { version: self.version.clone(), ..self.file.stamp };
+        self.corpus.staging.mirror_of(&File { path: self.file.path.clone(), stamp })
+    }
+
     /// The file, or its staged copy, if that is on a disk and nothing is wrong with it.
     fn on_disk(&self) -> Option<Arc<fs::File>> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
         let open = || match files.staged_file(&self.file.path) {
             Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
+            None if self.corpus.has_mirrors => fs::File::open(self.mirror()).ok(),
             None => source.open(&self.file),
         };
         if self.range == (0..self.file.stamp.bytes) {
@@ -183,7 +220,14 @@ impl Corpus for FileCorpus {
     fn changed(&self, label: &Label) -> ReadError {
         let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
         let path = place.and_then(|place| label.key.get(..place.path_bytes)).unwrap_or(&label.key);
+        // The reads that follow go to the store.
+        let was_mirrored = self.has_mirrors
+            && self.find(label.sample).is_ok_and(|(_, it)| fs::remove_file(it.mirror()).is_ok());
         self.open_files.forget(path);
+        if was_mirrored {
+            let cause = "its copy in the staging folder was damaged".into();
+            return CorpusError::Unavailable { name: self.source.name(path), cause }.into();
+        }
         let Some(staged) = self.files.staged_file(path) else {
             return self.source.changed(path, Change::Modified).into();
         };
@@ -194,11 +238,9 @@ impl Corpus for FileCorpus {
     }
 
     fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
-        let (_, FileSample { file, range, .. }) = self.find(sample)?;
-        Ok(self
-            .files
-            .staged_file(&file.path)
-            .map_or(Ok(()), |staged| self.staging.erase(&staged.copy, range))?)
+        let (_, found) = self.find(sample)?;
+        let staged = self.files.staged_file(&found.file.path).map(|it| self.staging.path_of(&it.copy));
+        Ok(StagingFolder::erase(&staged.unwrap_or_else(|| found.mirror()), found.range)?)
     }
 
     fn useful_concurrency(&self) -> usize {
@@ -210,7 +252,7 @@ impl Corpus for FileCorpus {
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        (self.source.remote().is_some() && self.files.staged.is_empty()).then_some(self)
+        (self.source.remote().is_some() && self.files.staged.is_empty() && !self.has_mirrors).then_some(self)
     }
 }
 

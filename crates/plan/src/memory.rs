@@ -29,7 +29,11 @@ impl JobSpec {
     }
 
     /// What a sender needs besides, for a [`ReadingOrder`](crate::ReadingOrder). It is made with a scheme apart.
+    /// With readers, none is needed.
     pub fn reading_order_bytes(&self, workers: u32) -> u64 {
+        if self.grid.is_some() {
+            return 0;
+        }
         (self.sizes.samples() as f64 * (16.0 + 4.0 * self.copies(workers)) + self.table_bytes(workers)) as u64
     }
 

@@ -39,13 +39,13 @@ use reshuffle_node::{
     Identity, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
     needs_pages::PartialNeeds,
 };
-use reshuffle_plan::{JobSpec, SizeProfile};
+use reshuffle_plan::{JobSpec, SizeProfile, Stream};
 use reshuffle_samples::Recovery;
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     frame::Incarnation,
     record::JobName,
-    status::CorpusPaths,
+    status::{CorpusPaths, StoreTraffic},
 };
 
 pub use self::{
@@ -113,6 +113,7 @@ pub struct Sender {
     was_fetch_urgent: bool,
     streamed_since_bytes: usize,
     stream_bytes: u64,
+    store_traffic: fn() -> StoreTraffic,
     last_report: SenderReport,
 }
 
@@ -142,8 +143,13 @@ impl Sender {
             was_fetch_urgent: false,
             streamed_since_bytes: 0,
             stream_bytes: 0,
+            store_traffic: StoreTraffic::default,
             last_report: SenderReport::default(),
         }
+    }
+
+    pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
+        Self { store_traffic, ..self }
     }
 
     /// For a corpus that must follow the job's changes.
@@ -208,15 +214,22 @@ impl Sender {
                 (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
                 out.fail(line);
             }
-            Order::StartGoal { goal, members, serial } => {
+            Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 (self.on_goal)(spec, serial);
                 let spec = &*spec.as_of(serial);
-                let order_bytes = goal.early_start.map_or(0, |_| spec.reading_order_bytes(members.count()));
-                let needed_bytes =
-                    spec.sender_memory_bytes(members.count(), goal.stream).saturating_add(order_bytes);
+                let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
                 if let Err(line) = self.memory.admit(needed_bytes) {
                     return out.fail(format!("this sender {line}"));
+                }
+                // A master that has heard our report asks for no early start. In one that began before, the stream
+                // lays the same layout in another order, and trainers' reads are fetched meanwhile.
+                let with_order = needed_bytes.saturating_add(spec.reading_order_bytes(members.count()));
+                if let Err(line) = self.memory.admit(with_order) {
+                    if goal.stream != Stream::Step {
+                        tracing::info!("no epoch will start early, since for that this sender {line}");
+                    }
+                    goal.early_start = None;
                 }
                 // They are for what trainers are leaving, and the first reads would wait behind them.
                 if goal.early_start == Some(EarlyStart::Asked) {
@@ -361,9 +374,11 @@ impl Sender {
                 .or_else(|| self.fingerprints.problem()),
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
+            store: (self.store_traffic)(),
+            memory_bytes: Some(self.memory.bytes),
         };
-        // The count changes all the time, so it waits for a heartbeat.
-        self.last_report.stream_bytes = report.stream_bytes;
+        // The counts change all the time, so they wait for a heartbeat.
+        (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
         if report != self.last_report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);
             self.last_report = report;

@@ -296,6 +296,11 @@ pub struct SenderReport {
     /// Only some of its reads fail for now, so it can do its work if it may skip those.
     #[serde(default)]
     pub reads_on: bool,
+    #[serde(default)]
+    pub store: crate::status::StoreTraffic,
+    /// What it may use.
+    #[serde(default)]
+    pub memory_bytes: Option<u64>,
 }
 
 /// What the master tells a relay, or a sender that workers dial.

@@ -240,6 +240,15 @@ pub struct NodeStatus {
     pub name: String,
     pub presence: Presence,
     pub problem: Option<String>,
+    #[serde(default)]
+    pub store: StoreTraffic,
+}
+
+/// What a sender has read from an object store or a web server since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreTraffic {
+    pub bytes: u64,
+    pub requests: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
 use std::num::NonZeroU16;
 
 use anyhow::{Error, Result, anyhow};
-use reshuffle_corpus::{CorpusError, default_staging_root};
+use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
 use reshuffle_program::{flags, host, indexing};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, status::StoreTraffic};
 
 use super::{changing_corpus::ChangingCorpus, node, sender_corpus::ManifestSearch};
 
@@ -72,7 +72,8 @@ pub fn run(args: Args) -> Result<()> {
         SenderConfig { job, masters, corpus: reader.digest(), sizes, memory: host::memory(), identity };
     let pool =
         SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
-    let mut sender = Sender::new(config, Box::new(pool));
+    let mut sender = Sender::new(config, Box::new(pool))
+        .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(Box::new(on_goal));
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
         Some(digest) => start_again_with(digest, &search, &error),

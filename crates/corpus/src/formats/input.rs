@@ -21,6 +21,9 @@ const MAX_EXPANSION: u64 = 500;
 const ZSTD_WINDOW_LOG: u32 = 31;
 const DECOMPRESSED_BUFFER_BYTES: usize = 256 << 10;
 
+/// Takes an offset, and the bytes that were read there.
+type OnRead<'a> = &'a (dyn Fn(u64, &[u8]) + Sync);
+
 #[derive(Clone, Copy)]
 pub struct Input<'a> {
     pub source: &'a dyn Source,
@@ -29,11 +32,12 @@ pub struct Input<'a> {
     pub meter: &'a ProgressMeter<'a>,
     /// Is set by a read that may have been of another version than was listed.
     pub is_in_question: Option<&'a AtomicBool>,
+    pub on_read: Option<OnRead<'a>>,
 }
 
 impl<'a> Input<'a> {
     pub fn new(source: &'a dyn Source, file: &'a File, meter: &'a ProgressMeter<'a>) -> Self {
-        Self { source, file, meter, is_in_question: None }
+        Self { source, file, meter, is_in_question: None, on_read: None }
     }
 
     pub fn size(self) -> u64 {
@@ -105,6 +109,9 @@ impl<'a> Input<'a> {
             && let Some(is_in_question) = self.is_in_question
         {
             is_in_question.store(true, Relaxed);
+        }
+        if let Some(on_read) = self.on_read {
+            on_read(offset, into);
         }
         self.meter.add(0, into.len() as u64);
         Ok(())

@@ -23,7 +23,7 @@ use crate::{
     parallel::on_threads,
     progress::ProgressMeter,
     source::{File, Source},
-    staging::{FILES_AT_ONCE, StagingFolder},
+    staging::{FILES_AT_ONCE, StagingFolder, mirroring, room_for_mirrors},
 };
 
 /// Hundreds of threads can each hold a file of this size.
@@ -126,7 +126,10 @@ fn index_after(
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let folder = options.staging.as_deref().map(StagingFolder::new);
-    let mut staging = None;
+    let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
+    let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room(bytes)));
+    let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
+    let has_mirrors = staging.is_some();
     let mut read_all = |files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
         if staging.is_none()
             && files.iter().any(|file| FileKind::of(&file.path, selection.format).is_staged())
@@ -136,8 +139,14 @@ fn index_after(
         let read = |file: File| {
             let (input, context) =
                 (Input::new(source, &file, meter), Context { conversions, ..context(&file) });
-            let indexed = checkpoint
-                .record(|on_sample| IndexedFile::read(input, context, staging.as_ref(), on_sample))?;
+            let read = |input: Input| {
+                checkpoint.record(|on_sample| IndexedFile::read(input, context, staging.as_ref(), on_sample))
+            };
+            let is_mirrored = has_mirrors && !FileKind::of(&file.path, selection.format).is_staged();
+            let indexed = match &staging {
+                Some(folder) if is_mirrored => mirroring(input, folder, read)?,
+                _ => read(input)?,
+            };
             schema.map_or(Ok(()), |schema| schema.check(&indexed))?;
             meter.add(1, 0);
             Ok::<_, CorpusError>(indexed)
@@ -204,6 +213,7 @@ fn index_after(
     };
     if let Some(staging) = &staging {
         staging.keep_only(&files.staged);
+        staging.keep_only_mirrors_of(indexed.iter().map(|it| &it.file));
     }
     // After a touch the manifest stays, and so does the checkpoint, which vouches for the files' new stamps.
     if let Some(old) = old.as_ref().filter(|old| old.path() == path)

@@ -180,8 +180,8 @@ fn earlier_ranges(
 
 /// What a file now has in place of its `earlier` samples.
 fn read_ranges(input: Input, earlier: &IndexedFile, ranges: &[Extent]) -> Result<IndexedFile, CorpusError> {
-    let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
-    let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
+    let (Input { source, file, .. }, is_in_question) = (input, AtomicBool::new(false));
+    let watched = Input { is_in_question: Some(&is_in_question), ..input };
     let mut now = IndexedFile { file: file.clone(), ..earlier.clone() };
     now.samples = hash_ranges(watched.reader(), ranges)
         .map_err(|error| error.about(source.name(&file.path), FileKind::Whole))?;

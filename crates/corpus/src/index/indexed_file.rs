@@ -42,8 +42,8 @@ impl IndexedFile {
         staging: Option<&LockedFolder>,
         on_sample: OnSample,
     ) -> Result<Self, CorpusError> {
-        let (Input { source, file, meter, .. }, is_in_question) = (input, AtomicBool::new(false));
-        let watched = Input { source, file, meter, is_in_question: Some(&is_in_question) };
+        let (Input { source, file, .. }, is_in_question) = (input, AtomicBool::new(false));
+        let watched = Input { is_in_question: Some(&is_in_question), ..input };
         let mut indexed = Self::read_once(watched, context, staging, on_sample)?;
         if is_in_question.into_inner() {
             let uncounted = ProgressMeter::new(&|_| ());

@@ -6,7 +6,7 @@ mod objects;
 
 pub use folder::open_without_blocking;
 pub use interface::{File, Patience, Source, Stamp};
-pub use objects::LoneObject;
+pub use objects::{LoneObject, store_bytes, store_requests};
 
 use crate::{CorpusError, Location, Sources, Synthetic};
 

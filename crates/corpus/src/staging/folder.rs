@@ -20,6 +20,7 @@ use crate::{
 };
 
 const COPY_EXTENSION: &str = "samples";
+const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
 
 pub struct StagingFolder(PathBuf);
@@ -40,17 +41,28 @@ impl StagingFolder {
         self.0.join(format!("{:032x}.{COPY_EXTENSION}", u128::from_be_bytes(copy.hash)))
     }
 
+    pub fn mirror_of(&self, file: &File) -> PathBuf {
+        self.0.join(format!("{:032x}.{MIRROR_EXTENSION}", file.fingerprint()))
+    }
+
+    /// Whether so much of its disk is free. The folder need not exist.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        let path = std::path::absolute(&self.0).unwrap_or_default();
+        let nearest = path.ancestors().find(|folder| folder.is_dir());
+        nearest.and_then(|folder| free_bytes(&fs::File::open(folder).ok()?)).is_some_and(|free| free >= bytes)
+    }
+
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
     pub fn holds(&self, copy: &StagedCopy) -> bool {
         copy.bytes == 0 || fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
     }
 
     /// Durably overwrites part of a copy with zeros, unless the copy is missing or that has been done.
-    pub fn erase(&self, copy: &StagedCopy, range: Range<u64>) -> Result<(), CorpusError> {
-        let (path, zeros) = (self.path_of(copy), vec![0; (range.end - range.start).min(1 << 20) as usize]);
+    pub fn erase(path: &Path, range: Range<u64>) -> Result<(), CorpusError> {
+        let zeros = vec![0; (range.end - range.start).min(1 << 20) as usize];
         let erase = || {
             let (file, mut found) =
-                (reshuffle_folder::no_follow().read(true).write(true).open(&path)?, zeros.clone());
+                (reshuffle_folder::no_follow().read(true).write(true).open(path)?, zeros.clone());
             for offset in range.clone().step_by(zeros.len().max(1)) {
                 let bytes = zeros.len().min((range.end - offset) as usize);
                 if file.read_exact_at(&mut found[..bytes], offset).is_ok() && found[..bytes] != zeros[..bytes]
@@ -60,7 +72,7 @@ impl StagingFolder {
             }
             io::Result::Ok(())
         };
-        if path.exists() { erase().map_err(CorpusError::writing(&path)) } else { Ok(()) }
+        if path.exists() { erase().map_err(CorpusError::writing(path)) } else { Ok(()) }
     }
 
     /// Keeps other users from the samples, which earlier versions left open to them.
@@ -96,6 +108,11 @@ impl LockedFolder<'_> {
     pub fn keep_only(&self, staged: &[StagedFile]) {
         let wanted: FxHashSet<_> = staged.iter().map(|staged| self.folder.path_of(&staged.copy)).collect();
         self.remove_files(COPY_EXTENSION, |path| !wanted.contains(path));
+    }
+
+    pub fn keep_only_mirrors_of<'f>(&self, files: impl Iterator<Item = &'f File>) {
+        let wanted: FxHashSet<_> = files.map(|file| self.folder.mirror_of(file)).collect();
+        self.remove_files(MIRROR_EXTENSION, |path| !wanted.contains(path));
     }
 
     pub fn check_room(&self, bytes: u64) -> Result<(), CorpusError> {

@@ -4,9 +4,11 @@
 //! damaged there is made again, and nothing needs a sync.
 
 mod folder;
+mod mirror;
 mod restore;
 mod writer;
 
 pub use folder::{LockedFolder, StagingFolder};
+pub use mirror::{mirroring, room_for_mirrors};
 pub use restore::{restore, stage};
 pub use writer::{FILES_AT_ONCE, stage_file};

@@ -143,6 +143,10 @@ impl NodeKind {
         }
     }
 
+    pub fn report(&self) -> Option<&SenderReport> {
+        if let Self::Sender(report) = self { Some(report) } else { None }
+    }
+
     pub fn role(&self) -> &'static str {
         match self {
             Self::Sender(_) => "sender",

@@ -48,7 +48,17 @@ impl Director {
             }
             Stream::Step => false,
         };
-        (is_asked && is_jump).then_some(EarlyStart::Asked)
+        (is_asked && is_jump && self.senders_can_start_early(self.stream_to(&coming)))
+            .then_some(EarlyStart::Asked)
+    }
+
+    /// Without readers, each sender holds the reading order of the whole corpus. If one cannot, the start is a normal one.
+    fn senders_can_start_early(&self, stream: Stream) -> bool {
+        let (spec, workers) = (self.spec(), self.state.roster.members.count());
+        let order_bytes = spec.reading_order_bytes(workers);
+        let needed_bytes = spec.sender_memory_bytes(workers, stream).saturating_add(order_bytes);
+        let mut memories = self.nodes.values().filter_map(|node| node.kind.report()?.memory_bytes);
+        order_bytes == 0 || memories.all(|bytes| bytes >= needed_bytes)
     }
 
     /// Whether the goal has a release before it whose slices came whole, or nearly.

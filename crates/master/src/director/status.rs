@@ -67,13 +67,15 @@ impl Director {
             role: node.kind.role().into(),
             name: node.name.clone(),
             presence: if now < node.heard_at + SILENT_AFTER { Presence::Live } else { Presence::Silent },
-            problem: if let NodeKind::Sender(report) = &node.kind { report.problem.clone() } else { None },
+            problem: node.kind.report().and_then(|report| report.problem.clone()),
+            store: node.kind.report().map(|report| report.store).unwrap_or_default(),
         }));
         status.nodes.extend(self.waiting_senders.problems(now).map(|(name, problem)| NodeStatus {
             role: "sender".into(),
             name: name.clone(),
             presence: Presence::Absent,
             problem: Some(problem.clone()),
+            store: Default::default(),
         }));
         status
     }

@@ -74,6 +74,11 @@ impl<'a> View<'a> {
         if let Some(split) = status.spec.as_ref().and_then(|spec| describe_validation(&spec.sizes)) {
             lines.insert(1, format!("        {split}"));
         }
+        let reads = || status.nodes.iter().map(|node| node.store);
+        if let requests @ 1.. = reads().map(|it| it.requests).fold(0, u64::saturating_add) {
+            let bytes = show_bytes(reads().map(|it| it.bytes).fold(0, u64::saturating_add));
+            lines.push(format!("store   {bytes} in {requests} requests, by the senders that run now"));
+        }
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
             lines.push(

@@ -12,6 +12,8 @@ mod requests;
 mod retry;
 mod source;
 mod throttle;
+mod traffic;
 
 pub use lone_object::LoneObject;
 pub use source::Objects;
+pub use traffic::{store_bytes, store_requests};

@@ -15,6 +15,7 @@ use super::{
     markers::{self, Listed, ParentFinder},
     requests::RequestLimiter,
     retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE, Retrier},
+    traffic,
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
@@ -233,7 +234,12 @@ impl Objects {
 
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
         self.retrier
-            .ask(|| self.requests.hedged(|| self.client.objects.get_opts(object, options.clone())))
+            .ask(|| {
+                self.requests.hedged(|| {
+                    traffic::count_request();
+                    self.client.objects.get_opts(object, options.clone())
+                })
+            })
             .await
     }
 
@@ -293,6 +299,7 @@ impl Objects {
 async fn fill(mut into: &mut [u8], reply: GetResult) -> object_store::Result<bool> {
     let mut body = reply.into_stream();
     while let Some(piece) = body.try_next().await? {
+        traffic::count_bytes(piece.len());
         let Some(place) = into.split_off_mut(..piece.len()) else { return Ok(false) };
         place.copy_from_slice(&piece);
     }

@@ -1,0 +1,50 @@
+//! *Mirrors*: plain copies of the objects that indexing has read from a store, so that senders here need not read them again.
+//!
+//! Nothing depends on a mirror. One that cannot be written is left out, and one that is lost or damaged is not made again.
+
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use reshuffle_folder::create_anew;
+
+use super::LockedFolder;
+use crate::{CorpusError, Format, file_kind::FileKind, formats::Input, source::File};
+
+/// Workers may share the disk, and with the usual spare all of them take three times the corpus.
+const LEAST_FREE_CORPORA: u64 = 5;
+/// A file takes at least a block, and ext4 has one inode for so many bytes.
+const LEAST_FILE_BYTES: u64 = 16 << 10;
+/// A mirror of plain objects saves only half of the requests, which for less than this is no time at all.
+const LEAST_PLAIN_BYTES: u64 = 16 << 20;
+
+/// How much of the disk must be free for mirrors of these objects. `None` if they are not worth any.
+pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
+    let in_place = || files.iter().filter(|file| !FileKind::of(&file.path, format).is_staged());
+    let is_worth_it = in_place().any(|file| FileKind::of(&file.path, format) != FileKind::Whole)
+        || in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_PLAIN_BYTES;
+    let bytes = in_place().map(|file| file.stamp.bytes.max(LEAST_FILE_BYTES)).fold(0, u64::saturating_add);
+    is_worth_it.then_some(bytes.saturating_mul(LEAST_FREE_CORPORA))
+}
+
+/// Keeps what `read` reads of the input as its mirror.
+pub fn mirroring<T>(
+    input: Input,
+    folder: &LockedFolder,
+    read: impl FnOnce(Input) -> Result<T, CorpusError>,
+) -> Result<T, CorpusError> {
+    let (unfinished, is_whole) = (folder.unfinished_path(input.file), AtomicBool::new(true));
+    let Ok(mirror) = create_anew(&unfinished, 0o600) else { return read(input) };
+    let keep =
+        |offset, bytes: &[u8]| _ = is_whole.fetch_and(mirror.write_all_at(bytes, offset).is_ok(), Relaxed);
+    let outcome = read(Input { on_read: Some(&keep), ..input });
+    let is_kept = outcome.is_ok()
+        && is_whole.into_inner()
+        && fs::rename(&unfinished, folder.folder.mirror_of(input.file)).is_ok();
+    if !is_kept {
+        _ = fs::remove_file(&unfinished);
+    }
+    outcome
+}
