@@ -403,6 +403,7 @@ impl Worker {
         if mem::replace(&mut self.asking, asking) != self.asking {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
+        self.receiver.fetch_labels(now, self.trainers.missing_names.to_fetch(now, released), out);
         due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();
@@ -435,6 +436,7 @@ fn summary(state: &EpochState) -> JobSummary {
     let job = &state.job;
     JobSummary {
         id: state.spec.order_id(),
+        rounds: state.spec.rounds(),
         readers: state.spec.grid.as_ref().map(|grid| (grid.readers, grid.most_steps(&state.spec.sizes))),
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),

@@ -44,8 +44,6 @@ pub struct DiskPlan {
     pub(super) exchange_bytes: u64,
     /// For samples that are owed to several workers: how many receipts are to come before the last.
     pub(super) earlier_receipts: FxHashMap<RecordId, usize>,
-    /// How much of those is held.
-    pub(super) exchanging_bytes: u64,
     /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
     pub(super) lasting_kept_bytes: u64,
     /// See [`Self::keep_room_for_trainers`].
@@ -65,13 +63,16 @@ impl DiskPlan {
     /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
     /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
     pub fn new(
-        share: Share,
+        mut share: Share,
         sizes: &SizeProfile,
         budget: Budget,
         held: impl IntoIterator<Item = (RecordId, u64)>,
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
+        // In ascending order, each pass below sweeps the entries once.
+        share.holdings.sort_by_key(|holding| holding.record);
+        share.owed.sort_unstable();
         let held: Vec<_> = held.into_iter().collect();
         let placed =
             share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
@@ -129,7 +130,6 @@ impl DiskPlan {
             capacity_bytes: u64::MAX,
             exchange_bytes: 0,
             earlier_receipts: FxHashMap::default(),
-            exchanging_bytes: entries.values().map(Entry::exchanging_bytes).sum(),
             lasting_kept_bytes: 0,
             kept_room_bytes: 0,
             outgoing_bytes: outgoing_bytes.max(totals.pinned_bytes()),
@@ -317,8 +317,11 @@ impl DiskPlan {
         let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.held) else { return };
         let before = std::mem::replace(entry, Entry { size, ..*entry });
         self.totals.replace(&before, entry);
-        if entry.pinned {
+        if entry.pinned && !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(self.totals.pinned_bytes());
+        } else if entry.pinned && !matches!(self.budget, Budget::Fixed(_)) {
+            // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
+            self.budget = self.budget.at_least(size.saturating_add(self.validation_bytes()));
         }
     }
 

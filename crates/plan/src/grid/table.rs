@@ -6,7 +6,13 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Grid, Reader, Step};
-use crate::{Epoch, ReadingOrder, SampleId, search::first_where};
+use crate::{
+    Epoch, ReadingOrder, SampleId,
+    search::first_where,
+    threads::{in_parallel, threads_for},
+};
+
+const SAMPLES_A_THREAD: u64 = 1 << 17;
 
 /// Says which step and reader each position of a slice has. The slice is the table line by line, without its holes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +26,8 @@ pub struct StepTable {
     pub holes: Vec<u64>,
     /// The most that any reader of the job has in the epoch.
     pub most_holes: u32,
+    /// Of all readers together.
+    pub all_holes: u64,
 }
 
 impl StepTable {
@@ -58,21 +66,42 @@ impl StepTable {
 impl Grid {
     /// What these readers train on from a step to the epoch's end.
     pub fn slice(&self, epoch: Epoch, readers: &[Reader], from_step: Step) -> (Vec<SampleId>, StepTable) {
-        let (order, mut samples, mut holes) = (self.order(epoch), Vec::new(), Vec::new());
-        let cells = (0..order.steps()).flat_map(|step| readers.iter().map(move |&reader| (step, reader)));
-        for (cell, (step, reader)) in (0..).zip(cells) {
-            match order.draw(reader, step) {
-                None => holes.push(cell),
-                Some(drawn) if step >= from_step => samples.push(drawn.sample),
-                Some(_) => {}
+        let (order, width) = (self.order(epoch), readers.len() as u64);
+        let threads = threads_for((u64::from(order.steps()) * width).div_ceil(SAMPLES_A_THREAD)) as u64;
+        let edge = |part: u64| (u64::from(order.steps()) * part / threads) as Step;
+        let parts = in_parallel(Vec::from_iter(0..threads), |part| {
+            let (mut samples, mut holes) = (Vec::new(), Vec::new());
+            let cells =
+                (edge(part)..edge(part + 1)).flat_map(|step| readers.iter().map(move |&it| (step, it)));
+            for (cell, (step, reader)) in (u64::from(edge(part)) * width..).zip(cells) {
+                match order.draw(reader, step) {
+                    None => holes.push(cell),
+                    Some(drawn) if step >= from_step => samples.push(drawn.sample),
+                    Some(_) => {}
+                }
             }
-        }
-        let (steps, most_holes) = (from_step.min(order.steps())..order.steps(), self.most_holes(epoch));
-        (samples, StepTable { job_readers: self.readers, readers: readers.into(), steps, holes, most_holes })
+            (samples, holes)
+        });
+        let (samples, holes): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let (samples, holes) = (samples.concat(), holes.concat());
+        let (steps, counts) = (from_step.min(order.steps())..order.steps(), self.holes_by_reader(epoch));
+        let (most_holes, all_holes) =
+            (counts.iter().max().map_or(0, |&most| most as u32), counts.iter().sum());
+        (
+            samples,
+            StepTable {
+                job_readers: self.readers,
+                readers: readers.into(),
+                steps,
+                holes,
+                most_holes,
+                all_holes,
+            },
+        )
     }
 
     /// Its cost goes by the holes, and not by the corpus.
-    fn most_holes(&self, epoch: Epoch) -> u32 {
+    fn holes_by_reader(&self, epoch: Epoch) -> Vec<u64> {
         let (mut read, mut holes) = (FxHashMap::<_, Range<u32>>::default(), vec![0; self.readers as usize]);
         for stretch in self.stretches(epoch) {
             // A band's stretches of one tick follow each other with no gap.
@@ -89,6 +118,6 @@ impl Grid {
                 }
             }
         }
-        holes.into_iter().max().unwrap_or(0)
+        holes
     }
 }

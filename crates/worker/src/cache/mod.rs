@@ -33,10 +33,10 @@ use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Pool};
+use reshuffle_wire::{block::Header, message::Malformed, pool::Pool, relay::MAX_FETCH_SAMPLES};
 
 use self::{
     backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
@@ -60,6 +60,8 @@ pub struct SampleCache {
     is_being_read: bool,
     erasure: Erasure,
     plans: u64,
+    /// Those that have come alone.
+    labels: Vec<Label>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -107,6 +109,7 @@ impl SampleCache {
             is_being_read: false,
             erasure: Erasure::default(),
             plans: 0,
+            labels: Vec::new(),
         }
     }
 
@@ -143,7 +146,10 @@ impl SampleCache {
         let missing_bytes = match new.readable {
             _ if new.is_filling || new.share.has_rounds => 0,
             Readable::NewSlice(slice) => {
-                let missing = slice.iter().filter(|&&sample| contents.store.size_of(sample).is_none());
+                let missing = contents
+                    .store
+                    .prefetching(slice, |&&sample| sample.into())
+                    .filter(|&&sample| contents.store.size_of(sample).is_none());
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
@@ -192,7 +198,16 @@ impl SampleCache {
     }
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
+        if block.header.packets.is_empty() {
+            self.labels.extend(block.header.labels);
+            self.labels.truncate(MAX_FETCH_SAMPLES);
+            return Ok(());
+        }
         self.backlog.accept(block, &self.contents)
+    }
+
+    pub fn take_labels(&mut self) -> Vec<Label> {
+        std::mem::take(&mut self.labels)
     }
 
     pub fn backlog_is_full(&self) -> bool {
@@ -362,7 +377,7 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents)
+        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents) && !self.erasure.is_pending()
     }
 
     fn has_the_slice(&self) -> bool {
@@ -383,10 +398,11 @@ impl SampleCache {
     pub fn verified_until(&self) -> u32 {
         let store = self.store();
         let is_unverified = |sample| store.is_written(sample) && store.verified_in(sample).is_none();
-        let first = self
-            .plan()
-            .side_information()
-            .take_while(|_| store.has_unverified())
+        let first = store
+            .prefetching(
+                self.plan().side_information().take_while(|_| store.has_unverified()),
+                |&(_, sample)| sample,
+            )
             .find(|&(_, sample)| is_unverified(sample));
         first.map_or(SEGMENTS, |(segment, _)| segment)
     }
