@@ -89,7 +89,7 @@ def measure(args, folder, mbit, delay_ms):
     ):
         environment["XDG_CACHE_HOME"] = scratch
         quietly = {"env": os.environ | environment, "check": True, "capture_output": True}
-        index_s = seconds(subprocess.run, [args.program, "index", CORPUS], **quietly)
+        index_s = seconds(subprocess.run, [args.program, "index", CORPUS, "--no-staging"], **quietly)
         requests_before, _ = counts()
         job = (CORPUS, Path(scratch, "run"), WORKERS, "--rate", f"{mbit}Mbit", "--spare", 2)
         began = time.monotonic()

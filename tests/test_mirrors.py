@@ -10,7 +10,7 @@ import pytest
 from cluster import Cluster, assert_whole, wait_until
 from web_store import serving
 
-SHARDS, WINDOWS, WINDOW_BYTES = 4, 100, 2000
+SHARDS, WINDOWS, WINDOW_BYTES = 4, 100, 24_000
 TOKENS = ["--format", "tokens", "--window", WINDOW_BYTES // 2, "--token-bytes", 2, "--scheme", "uncoded"]
 
 Job = tuple[Cluster, Any, dict[str, bytes]]

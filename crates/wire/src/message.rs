@@ -8,7 +8,7 @@
 //! | between trainer and worker | a version, then postcard |
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::version::{self, OtherVersion};
 
@@ -83,15 +83,19 @@ pub fn write_control(value: &impl Serialize, out: &mut Vec<u8>) {
 /// Reads the body of a control message, and skips the fields that `T` does not have.
 pub fn read_control<T: DeserializeOwned>(body: &[u8]) -> Result<(T, &[u8]), DecodeError> {
     // The version comes first, since another version may have no checksum.
-    let (mut fields, _) = version::NODES
+    let (fields, _) = version::NODES
         .strip_header(body)?
         .split_last_chunk()
         .filter(|(_, sum)| **sum == checksum(&body[..body.len() - CHECKSUM_BYTES]))
         .ok_or(Malformed("message: its checksum is wrong"))?;
-    let mut decoder = rmp_serde::Deserializer::new(&mut fields);
+    let mut decoder = rmp_serde::Deserializer::from_read_ref(fields);
     decoder.set_max_depth(MAX_NESTING);
     let value = T::deserialize(&mut decoder).map_err(|_| Malformed("message"))?;
-    Ok((value, fields))
+    // This decoder copies no names, but shows where it stands only by failing to read on.
+    match bool::deserialize(&mut decoder) {
+        Err(rmp_serde::decode::Error::InvalidMarkerRead(_)) => Ok((value, &[])),
+        _ => Err(Malformed("message").into()),
+    }
 }
 
 /// The checksum that follows these bytes in a control message.

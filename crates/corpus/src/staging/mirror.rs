@@ -17,14 +17,14 @@ use crate::{CorpusError, Format, file_kind::FileKind, formats::Input, source::Fi
 const LEAST_FREE_CORPORA: u64 = 5;
 /// A file takes at least a block, and ext4 has one inode for so many bytes.
 const LEAST_FILE_BYTES: u64 = 16 << 10;
-/// A mirror of plain objects saves only half of the requests, which for less than this is no time at all.
-const LEAST_PLAIN_BYTES: u64 = 16 << 20;
+/// A smaller corpus is read again in no time.
+const LEAST_CORPUS_BYTES: u64 = 8 << 20;
 
 /// How much of the disk must be free for mirrors of these objects. `None` if they are not worth any.
 pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
     let in_place = || files.iter().filter(|file| !FileKind::of(&file.path, format).is_staged());
-    let is_worth_it = in_place().any(|file| FileKind::of(&file.path, format) != FileKind::Whole)
-        || in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_PLAIN_BYTES;
+    let is_worth_it =
+        in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_CORPUS_BYTES;
     let bytes = in_place().map(|file| file.stamp.bytes.max(LEAST_FILE_BYTES)).fold(0, u64::saturating_add);
     is_worth_it.then_some(bytes.saturating_mul(LEAST_FREE_CORPORA))
 }

@@ -67,7 +67,9 @@ impl Director {
             (Some(Caller::Worker(name)), ToMaster::Worker(report)) => {
                 let WorkerSlot { report: last, backlog_until, .. } = &self.workers[name];
                 let is_same = |last: &WorkerReport| {
-                    *last == WorkerReport { address: None, asked_ago: last.asked_ago, ..report.clone() }
+                    // These drift all the time.
+                    let &WorkerReport { asked_ago, disk_capacity_bytes, .. } = last;
+                    *last == WorkerReport { address: None, asked_ago, disk_capacity_bytes, ..report.clone() }
                 };
                 backlog_until.is_none()
                     && last.as_ref().is_some_and(is_same)
