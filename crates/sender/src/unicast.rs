@@ -7,16 +7,18 @@ use bytes::Bytes;
 use reshuffle_node::{
     Action, LinkId, Memory, Outbox, Time, fan_out::Workers, listener::Listener, machine::ms, pacer::Pacer,
 };
-use reshuffle_plan::{Fingerprint, JobId, JobSpec};
+use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
     message,
     relay::{FromRelay, Purpose},
+    voucher::{Verdict, VoucherKey},
 };
 
 use super::{
     transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    vouching::Vouching,
     worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
 };
 
@@ -30,6 +32,7 @@ const MAX_WAITING_BYTES: u64 = 128 << 20;
 pub struct UnicastTransport {
     listener: Listener,
     links: WorkerLinks,
+    vouching: Vouching,
     /// Repairs go first.
     repairs: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
@@ -56,10 +59,17 @@ impl Waiting {
 }
 
 impl UnicastTransport {
-    pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
+    pub fn new(
+        job: JobId,
+        incarnation: Incarnation,
+        memory: Memory,
+        key: VoucherKey,
+        out: &mut Outbox,
+    ) -> Self {
         Self {
             listener: Listener::open(out),
             links: WorkerLinks::new(job, Workers::new(incarnation.0.into(), memory)),
+            vouching: Vouching::new(key),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
             waiting_bytes: 0,
@@ -82,12 +92,6 @@ impl UnicastTransport {
     fn push_repair(&mut self, waiting: Waiting) {
         self.waiting_bytes += waiting.memory_bytes();
         self.repairs.push_back(waiting);
-    }
-
-    /// Queues the last answer to one of a worker's open requests.
-    fn end_request(&mut self, request: FetchId, answer: &FromRelay) {
-        self.links.end_request(request);
-        self.push(Waiting::Message(request.link, message::encode(answer)));
     }
 
     /// Whether all but repairs must wait, because workers would miss the stream or drop it.
@@ -127,6 +131,9 @@ impl UnicastTransport {
                 return bytes;
             }
         };
+        if purpose != Purpose::Repair {
+            self.vouching.note_sent(now, &burst);
+        }
         self.links.counters.tally().overflows +=
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
         // A source that is repeated has samples with several receivers, and each copy crosses the link.
@@ -162,13 +169,9 @@ impl Transport for UnicastTransport {
                 self.tell(link, &FromRelay::Probed { number: 0 }, out);
             }
             // Workers that ask without waiting for the answers could otherwise fill the queue.
-            Heard::Request(Event::AskFingerprints { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
+            Heard::Request(Event::CheckLabels { id, .. }) if self.waiting_bytes >= MAX_WAITING_BYTES => {
                 self.links.end_request(id);
-                self.tell(
-                    link,
-                    &FromRelay::Fingerprints { number: id.ticket, fingerprints: Vec::new() },
-                    out,
-                );
+                self.tell(link, &FromRelay::LabelsChecked { number: id.ticket, verdict: None }, out);
             }
             Heard::Request(event) => self.events.push_back(event),
             Heard::Probe(number) => self.tell(link, &FromRelay::Probed { number }, out),
@@ -186,6 +189,11 @@ impl Transport for UnicastTransport {
     }
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        for (receiver, vouchers) in self.vouching.take_due(now) {
+            for link in self.links.workers.links_at(receiver) {
+                self.push(Waiting::Message(link, message::encode(&vouchers)));
+            }
+        }
         while let Some(waiting) = self.pop_due(now) {
             let bytes = self.send(now, waiting, out);
             self.pacer.charge(now, bytes);
@@ -204,7 +212,12 @@ impl Transport for UnicastTransport {
     fn due_at(&mut self, now: Time) -> Option<Time> {
         let waits = self.repairs.is_empty() && self.is_paused(now);
         let send_at = if waits { now + RECHECK_PAUSE_AFTER } else { self.pacer.free_at() };
-        Some(send_at).filter(|_| !self.is_idle()).into_iter().chain(self.links.report_at()).min()
+        Some(send_at)
+            .filter(|_| !self.is_idle())
+            .into_iter()
+            .chain(self.links.report_at())
+            .chain(self.vouching.due_at())
+            .min()
     }
 
     fn take_report(&mut self, now: Time) -> Option<ToMaster> {
@@ -261,11 +274,18 @@ impl Transport for UnicastTransport {
     }
 
     fn end_fetch(&mut self, fetch: FetchId, _: &mut Outbox) {
-        self.end_request(fetch, &FromRelay::Fetched { number: fetch.ticket });
+        self.links.end_request(fetch);
+        self.push(Waiting::Message(
+            fetch.link,
+            message::encode(&FromRelay::Fetched { number: fetch.ticket }),
+        ));
     }
 
-    fn send_fingerprints(&mut self, asked: FetchId, fingerprints: Vec<Fingerprint>, _: &mut Outbox) {
-        self.end_request(asked, &FromRelay::Fingerprints { number: asked.ticket, fingerprints });
+    /// It goes first, as a repair does, since blocks wait for it in the worker's memory.
+    fn send_verdict(&mut self, asked: FetchId, verdict: Option<Verdict>, _: &mut Outbox) {
+        self.links.end_request(asked);
+        let answer = FromRelay::LabelsChecked { number: asked.ticket, verdict };
+        self.push_repair(Waiting::Message(asked.link, message::encode(&answer)));
     }
 
     fn send_repair(&mut self, _: Asker, burst: Burst, _: &mut Outbox) {

@@ -40,6 +40,7 @@ mod heritage;
 mod job_record;
 mod needs;
 mod receive;
+mod reputation;
 mod serve;
 mod storage;
 mod tasks;
