@@ -79,12 +79,15 @@ pub fn measure(
 
     let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
     let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));
+    let has_failed = AtomicBool::new(false);
     let (peak, checksums, whole) = thread::scope(|scope| {
         let train = |socket| trainer::train(socket, training, &stop);
         let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
-        let whole = scope.spawn(|| Checksum::of_samples(&manifest, 0..manifest.sizes().samples()));
+        let all = (0..manifest.sizes().samples()).take_while(|_| !has_failed.load(Ordering::Relaxed));
+        let whole = scope.spawn(|| Checksum::of_samples(&manifest, all));
         let watched = watch(&mut cluster, trainers, training);
         stop.store(true, Ordering::Relaxed);
+        has_failed.store(watched.is_err(), Ordering::Relaxed);
         let (peak, checksums) = watched?;
         anyhow::Ok((peak, checksums, whole.join().expect("summing does not panic")?))
     })?;
