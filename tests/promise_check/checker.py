@@ -39,7 +39,7 @@ RULES = {
     "advice_works": "D29 D91",
     "stands_still": "D34 D194 D195",
     "same_steps": "G2 G3",
-    "by_weight": "G8",
+    "by_weight": "G8 G9",
     "corpus_is_kept": "G10 G11",
     "erased": "G12",
     "trained_once": "D20 D66 D68",

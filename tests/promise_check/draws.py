@@ -166,6 +166,29 @@ class Draws:
                     text = f"by epoch {epoch}, reads of {source} are {dict(collections.Counter(counts))}"
                     yield "by_weight", self.seen[whole[epoch]], text
 
+    def check_proportions(self):
+        """Any stretch of steps is within three samples of each source's share of the epoch, but for holes."""
+        for name in [it for it in self.seen if not first_step(it) and self.is_all_read(it)]:
+            cells = collections.Counter((step, source_of(key)) for step, key in self.cells[name].elements())
+            steps = 1 + max([step for step, _ in cells], default=0)
+            for source in self.weights:
+                counts = [0, *itertools.accumulate(cells[step, source] for step in range(steps))]
+                leads = [count - counts[-1] * step / steps for step, count in enumerate(counts)]
+                if (error := max(leads) - min(leads)) > 3 + max(0, steps * self.readers - cells.total()):
+                    text = f"a stretch of {name} is {error:.1f} samples off the share of {source}"
+                    yield "by_weight", self.seen[name], text
+
+    def check_resumes(self):
+        """Once the whole job has stopped, no trainer has a slice to keep."""
+        stops = [it["t"] for it in self.of["fault"] if it["what"] == "power cut" and not it["hosts"]]
+        for drop in [it for it in self.of["corpus"] if it["verb"] == "drop" and it["code"] == 0]:
+            stop = min([t for t in stops if t > drop["t"]], default=self.end)
+            # Trainers of before may read on for the moment that it takes to end them.
+            resumed = min([it["t"] for it in self.of["fault"] if it["t"] > stop], default=self.end)
+            for read in [it for it in self.of["read"] if it["t"] > resumed]:
+                if keys := [key for _, key, _ in read["seen"] if key in drop["keys"]]:
+                    yield "corpus_is_kept", read["t"], f"{read['worker']} resumed on the dropped {keys}"
+
     def check_erasure(self):
         for it in self.of["remains"]:
             yield "erased", it["t"], f"{it['file']} still has {it['what']}"

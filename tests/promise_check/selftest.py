@@ -1,6 +1,7 @@
 """Shows that the checker passes a sound record, and that each rule catches a doctored one."""
 
 from checker import RULES, checker_for
+from reader_jobs import find, mark_of
 
 MEMBERS, KEYS = ["w0", "w1"], [f"train/{i}" for i in range(8)]
 
@@ -134,7 +135,12 @@ def doctored_draws():
     alone += stepped(20, 1, steps, ["w0"])
     drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
     add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
+    resume = [event("fault", t, what=it, hosts=[], silences=[]) for t, it in [(17, "power cut"), (18, "")]]
+    new = [f"new/{i}" for i in range(8)]
+    doubled, pairs = add | {"keys": {key: [key, 1000] for key in new}}, zip(new[:4], new[4:], strict=True)
     return [
+        (None, with_readers(*first, doubled, *stepped(20, 1, list(zip(KEYS, new, strict=True))))),
+        ("by_weight", with_readers(*first, doubled, *stepped(20, 1, [*steps, *pairs]))),
         (None, with_readers(*alone, *stepped(30, 0, steps, ["w0"]))),
         ("same_steps", with_readers(*alone, *stepped(30, 0, steps[::-1], ["w0"]))),
         ("same_steps", with_readers(*stepped(10, 0, [KEYS[:4], KEYS[4:]]))),
@@ -147,6 +153,8 @@ def doctored_draws():
         (None, with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, holed))),
         ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, steps))),
+        (None, with_readers(*first, drop, *resume, *stepped(20, 0, holed))),
+        ("corpus_is_kept", with_readers(*first, drop, *resume, *stepped(20, 0, steps))),
         (None, with_readers(*first, drop | {"code": 1}, *stepped(20, 1, steps))),
         (None, with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
@@ -250,6 +258,8 @@ def main():
         *doctored_draws(),
     ]
     failures = len(set(RULES) - {rule for rule, _ in doctored})
+    sample = bytes(range(40))
+    failures += sum(len([*find({mark_of(sample): ""}, bytes(offset) + sample)]) != 1 for offset in range(9))
     for rule, events in doctored:
         found = {breach["rule"] for breach in checker_for(events).breaches()}
         failures += found != {rule} - {None}
