@@ -36,8 +36,8 @@ pub struct EpochState {
     pub job: JobState,
     /// Of the record that the roster and the release are from.
     pub record_number: BallotNumber,
-    /// No trainer gets a slice while the release waits to be saved.
-    pub awaits_save: bool,
+    /// No trainer gets a slice while the release waits to be saved, or may yet be overruled.
+    pub withholds_the_slice: bool,
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
@@ -111,7 +111,7 @@ impl EpochState {
             spec: decided.spec,
             job: JobState::new(decided.roster, decided.release),
             record_number: record.number,
-            awaits_save: true,
+            withholds_the_slice: true,
             earlier_release: None,
             goal: None,
             is_directed: false,
