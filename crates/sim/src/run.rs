@@ -132,7 +132,9 @@ fn check_the_accounts(world: &World) -> Verdict {
 /// Some time, and no more from the senders than it had to give.
 fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
     let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
-    let slice_bytes = world.scenario.spec.sizes.bytes() / world.scenario.members as u64;
+    let (spec, members) = (&world.scenario.spec, world.scenario.members as u64);
+    let readers = spec.grid.as_ref().map_or(members, |grid| grid.readers.into());
+    let slice_bytes = spec.sizes.bytes() * readers.div_ceil(members) / readers;
     let totals = world.judge.link.payload_by_release.windows(2);
     for (figures, totals) in record.epochs.iter().skip(1).zip(totals) {
         let (epoch, period_s, sent) = (figures.epoch, figures.period_s, totals[1] - totals[0]);
