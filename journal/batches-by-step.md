@@ -51,3 +51,6 @@ and no earlier seed changed. One new fault restarts a worker with XORs that have
 | 400000000030 | a worker said that it was ready before it had overwritten dropped samples, so the release that promises them gone could come first |
 
 The judge was wrong about one thing. It counted a repeated sample once towards the budget, and failed a third of the mixtures. A slice, as a unit of disk, counts each use.
+
+Two failures with rounds are [open](../docs/known-issues.md): seeds 300250000051 and 300500000048. The guess that pinned samples had outgrown the budget was wrong:
+unpinning them at each plan, with the validation part on top of the budget, mended neither.

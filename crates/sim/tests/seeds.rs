@@ -318,6 +318,18 @@ fn a_read_that_resumes_early_in_a_repeated_source_does_not_wait_long() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_disk_with_rounds_is_cut_back_before_the_stream_goes_on_after_a_launch() {
+    faults_of_passing(300_500_000_048..300_500_000_049);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn trainers_with_rounds_can_validate_on_a_disk_that_has_lost_its_part() {
+    faults_of_passing(300_250_000_051..300_250_000_052);
+}
+
+#[test]
 fn a_job_with_credentials_goes_on_after_many_cuts_and_forgeries() {
     faults_of_passing(7_090_018_036..7_090_018_037);
 }
