@@ -29,3 +29,31 @@ A worker so copies a byte from the kernel, and through the cipher.
 The first version of that gained nothing. A wrapper around the worker did not pass on the new method of `Machine`, whose default shares the message, and the worker then copied it. A profile showed it, and no test could.
 
 ## Results
+
+On an idle 32-core AMD EPYC VM, without LTO; 64043b3a and db4b824 in turn, three runs each unless said. The first three "before" figures are from other machines and a throw-away harness.
+db4b824 also has the new encoder and the worker's new store, so the gains are not these changes' alone.
+
+| | before | after | aim |
+|---|---|---|---|
+| a sender to relays, share of bare | 0.27 | 0.60, 0.62, 0.65 | 0.8 |
+| a sender in a first epoch | 0.27 | 0.74, 0.75, 0.79 | 0.8 |
+| a relay | 0.15 | 0.88, 0.85, 0.88 | 0.55 |
+| `bench --workers 16 --samples 8000 --sample-size 1MB`, median period | 2.38, 2.46, 2.34 s | 1.31, 1.20, 1.20 s | 0.95 |
+| its first epoch | 10.5, 8.8, 8.7 s | 4.9, 5.1, 4.8 s | |
+| a whole job of 4 workers and 400 MB on two cores, with credentials, epoch 2 | 0.50, 0.47, 0.47 s | 0.43, 0.43, 0.44 s | no worse |
+| one worker: coded, between peers, first epoch (one run) | | 1.6, 1.6, 0.9 GB/s | 3.5 |
+| `bench --transport peers --workers 16 --samples 4000000 --sample-size 500` (one run) | 4.1 s | 3.2 s | 1.0 |
+| 1,000 workers, 120,000 x 32 KB at 427 Mbit/s (one run) | 12.1 s | 12.2 s | 11.7 |
+
+The changes were timed apart only on an overloaded machine, once each. There a sender's first epoch took 1.75 CPU s a GB with threads and records in place, and 1.39 with one frame and the new encoder.
+
+## What bounds the misses
+
+- **The sender to relays** keeps 12 of its 16 cores busy, at 2.0 CPU s a GB where the bare loop needs 1.7 at most. So most of the gap is idle cores. Its eight connections have one thread each, and the bare loop has sixteen.
+  With 48 connections, in the first epoch, it uses 14.4 cores. The rest is probably that a block goes through memory between its encoder and its cipher.
+- **One connection** has one thread in each direction, which also runs the kernel's TCP. The relay's 1.2 CPU s a GB puts that near 0.9 GB/s on this veth, which is just what one worker gets from one sender.
+  More would take several connections between two nodes. That is not built. What holds the other two rows of a worker at 1.6 GB/s was not traced.
+- **The whole job** passes 1.26 GB an epoch through one such connection, from the sender to the relay. Trainers read for the first 0.55 s of each period, and wait for the rest. In a profile of a smaller job, the kernel's copies, BLAKE3 and XOR lead.
+- **Rows of 500 bytes** wait for the worker's loop, of which a third is cache misses in the tables of the store and the plan. Vouchers are 2% of it, and sockets less.
+  A run without vouchers, on another such VM, took 2.85 s. So holding blocks for a verdict may cost a tenth; that was not isolated.
+- **1,000 workers**: trainers wait 11.4 s, which is what the bytes need, after reading for 0.8 s. So the stream seems not to get going while a thousand trainers and planners share 32 cores. Nothing was tried.

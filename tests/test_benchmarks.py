@@ -60,7 +60,9 @@ def test_bench_compares_the_period_with_the_time_of_its_bytes(tmp_path):
 
 @pytest.mark.parametrize(("fault", "most_slices"), [("", 0.1), ("--wipe w3", 2.5)])
 def test_the_kernel_counts_next_to_nothing_on_the_link_when_workers_copy_from_each_other(fault, most_slices):
-    flags = f"--workers 8 --samples 480 --sample-size 125000 --peer-rate 80Mbit --epochs 4 --json {fault}"
+    # A wipe costs the link only what the worker still owed, so the exchange must outlast a slow `status`.
+    rate = "20Mbit" if fault else "80Mbit"
+    flags = f"--workers 8 --samples 480 --sample-size 125000 --peer-rate {rate} --epochs 4 --json {fault}"
     command = [sys.executable, ROOT / "benchmarks/fabric_peers.py", *flags.split()]
     report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
 
