@@ -82,3 +82,9 @@ Both misses were on VMs of which the host at times took 30%. Seed 0 took 4.61 s 
 
 One process forks all trainers in turn, and I took that for the cause. But with all of them held until the last was forked, five runs over relays took 5.0, 5.5, 6.2, 6.6 and 7.1 s. The two slowest VMs spent
 over 40% of those seconds in the kernel. The 120 loader processes are forked just then, and the 60 stores claim their memory. I did not tell the two apart, and did not try a machine for each worker.
+
+## A sender with too little memory
+
+A sender that could not hold the reading order exited. Senders now report their memory, and the master asks for no early start while one is too small.
+One that joins after an early release sends its segments in the usual order, and workers fetch what that leaves out. Only the master's part has a test.
+The estimate also charged a reading order to jobs with readers, which have none: 56 GB at two billion samples.
