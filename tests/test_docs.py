@@ -43,7 +43,9 @@ def test_the_quickstart_trains_as_pasted(tmp_path):
     assert "on w0 w1" in printed
     assert float(re.search(r"accuracy ([\d.]+)", printed)[1]) > 0.95
     first, *later = re.findall(r"^ +\d+ +[\d.]+ (\w+)", printed, re.MULTILINE)
-    assert first == "MB" and later and set(later) <= {"B", "kB"}, "the units of each epoch's link bytes"
+    assert (first, {it.removeprefix("k") for it in later}) == ("MB", {"B"}), (
+        "the units of each epoch's link bytes"
+    )
 
 
 def test_the_readmes_forecast_names_a_transport(tmp_path):
