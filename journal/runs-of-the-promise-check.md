@@ -83,6 +83,11 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 13664690 | relay, seed 1410014; `--launches` with etcd, 1410015 | 4 | 30 | 275 | none |
 | 3d60d1e8 | with etcd: `rollback`, seeds 1410016 and 1410017; rounds that aim at masters, 1410018 | 10 | 21 | 322 | none |
 | 739e3cb6 | the rounds on names and `init`, seed 1410019 | 2 | 2 | 26 | none |
+| 253c6650 | seeds 1440001 to 1440003: relay, multicast with etcd, and peers from 0.2.0; `--launches`, 1440004 | 11 | 75 | 798 | none |
+| 253c6650 | `--readers`, of every kind and on each transport: seeds 1440014 to 1440016, 1440021 to 1440025, and 1440027 | 28 | 140 | 1,959 | G11 and D30 in 2, D35 and D30 in 1, below |
+| 509ad8bb | peers, seed 1440031; large samples, 1440034; from 0.2.0, multicast, 1440038, and `--launches`, 1440039 | 8 | 50 | 531 | none |
+| 509ad8bb | `--readers`, without `no_corpus`: seeds 1440032, 1440033 (17 members), and 1440035 to 1440037 | 12 | 71 | 863 | G11 and D30 in 1, G9 in 1, below |
+| 64fba47f | `--readers`, on the rounds that change the corpus: seeds 1440042 and 1440043 | 6 | 52 | 676 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -168,3 +173,16 @@ Fifteen more cuts did not repeat it. Freezing the store's process before a save 
 
 13664690 fixed the second and the fourth. It fixed the first for a master that had restarted, but not for one that was paused.
 739e3cb6 fixed that and the third, and 279960a1 the split. The cost: if a listed master is silent when the last worker comes, an earlier `init` must be repeated.
+
+**The first runs with readers** found three faults.
+
+| seeds | what happened | since |
+|---|---|---|
+| 1440021, 1440027, 1440032 | After `corpus drop` and a power cut, workers served the last release for half a second before the new master overruled it. Early trainers read dropped samples and went on, and late ones waited for ever. A script that asked on one worker only showed the wait but not the race, and so passed for the design | fixed by a6e0fda4. The rule on resumes was written afterwards, and fires on all three records |
+| 1440023 | A master of a mixture, restarted with `--readers` but no `--source` or `--repeat`, exited with 2 | fixed by 957640a2 |
+| 1440036 | With 10 readers and 4 rounds, a stretch of steps was 8.1 samples off a source's share, where the guide said about two | not fixed. 416e9fdc narrowed the promise, and the rule follows it |
+
+Seed 1440041 tried `no_corpus` with a mixture after that fix, nine times. Its one report was the check's own mistake: **by_weight** allowed for a source's holes, but not for rounding its weight to whole steps.
+
+**`stays_down`** no longer reports D28 where there is no etcd and all the other workers have restarted (cda08f88). That is less strict than before. It is just the wait that the fault model states,
+the command of `status` must still work, and every other case must still go on alone.

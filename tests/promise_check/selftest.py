@@ -122,9 +122,9 @@ def stepped(t, epoch, steps, members=MEMBERS):
     return [it | {"steps": [step for step, _ in cells[it["worker"]]]} for it in events]
 
 
-def with_readers(*events, weight=1):
+def with_readers(*events, weight=1, rounds=1):
     job = sound()[0] | {"disk": None}
-    job["settings"] |= {"readers": 2, "rounds": 4, "weights": {"train": weight}, "scheme": "grid"}
+    job["settings"] |= {"readers": 2, "rounds": rounds, "weights": {"train": weight}, "scheme": "grid"}
     return [job, *events, event("end", 200)]
 
 
@@ -160,8 +160,8 @@ def doctored_draws():
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, grown))),
         ("erased", with_readers(*first, drop, event("remains", 40, file="reshuffle.data", what=KEYS[0]))),
-        (None, with_readers(*first, event("disks", 14, bytes={"w0": [12_000, 13_000]}))),
-        ("disk_budget", with_readers(*first, event("disks", 14, bytes={"w0": [12_100, 13_000]}))),
+        (None, with_readers(*first, event("disks", 14, bytes={"w0": [12_000, 13_000]}), rounds=4)),
+        ("disk_budget", with_readers(*first, event("disks", 14, bytes={"w0": [12_100, 13_000]}), rounds=4)),
     ]
 
 
