@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass, fields, replace
 from typing import Any
 
+from reshuffle._changes import stamped, unstamped
 from reshuffle._checkpoint import MAX_COUNT
 from reshuffle.errors import PositionUnknown
 
@@ -107,7 +108,7 @@ class Saved:
     @classmethod
     def parse(cls, state: Mapping[str, Any]) -> "Saved":
         position = Position(**state)
-        inner = position.dataset_state
+        inner = unstamped(position.dataset_state)
         inner.pop("at_step", None)  # a note of 0.2.0
         notes = {it.name: inner.pop(it.name) for it in fields(cls) if it.name in inner}
         return cls(replace(position, dataset=json.dumps(inner) if inner else ""), **notes)
@@ -115,8 +116,8 @@ class Saved:
     def as_dict(self) -> dict[str, Any]:
         values = ((it, getattr(self, it.name)) for it in fields(self) if it.name != "position")
         notes = {it.name: value for it, value in values if value != it.default}
-        inner = json.dumps(self.position.dataset_state | notes) if notes else self.position.dataset
-        return asdict(replace(self.position, dataset=inner))
+        inner = stamped(self.position.dataset_state) | notes
+        return asdict(replace(self.position, dataset=json.dumps(inner) if inner else ""))
 
     @classmethod
     def of_untold(cls, spans: Sequence[Span], batches: int) -> "Saved":

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
+from reshuffle._changes import check_slice
 from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
@@ -129,6 +130,7 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
+        check_slice(native.job, native.changed_samples)
         return Slice(self.socket, native, saved_in)
 
     def validation(

@@ -99,6 +99,10 @@ impl Slice {
         &self.header.worker
     }
 
+    pub fn changed_samples(&self) -> u64 {
+        self.header.changed_samples
+    }
+
     pub fn corpus_samples(&self) -> u64 {
         self.header.corpus_samples
     }

@@ -81,6 +81,7 @@ impl Machine {
             worker: "w0".into(),
             count: 1,
             corpus_samples: 2,
+            changed_samples: 0,
             rest: None,
             steps: None,
             data_file: self.path("data"),

@@ -151,6 +151,11 @@ impl Slice {
     }
 
     #[getter]
+    fn changed_samples(&self) -> u64 {
+        self.0.changed_samples()
+    }
+
+    #[getter]
     fn corpus_samples(&self) -> u64 {
         self.0.corpus_samples()
     }

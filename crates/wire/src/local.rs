@@ -146,6 +146,8 @@ pub struct SliceHeader {
     pub count: u32,
     /// The slices of a whole epoch hold `corpus_samples / members` samples, rounded either way.
     pub corpus_samples: u64,
+    /// How many samples have been added to the job or dropped from it.
+    pub changed_samples: u64,
     pub rest: Option<RestHeader>,
     /// Present for the training slice of a job with readers.
     pub steps: Option<StepTable>,

@@ -26,6 +26,7 @@ from reshuffle import (
     StateMismatch,
     Worker,
 )
+from reshuffle._changes import stamped
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
@@ -344,23 +345,23 @@ class Dataset(WorkerDataset[T]):
                 stacklevel=2,
             )
         if not self._cursor.get().has_epoch:
-            return dict(self._loaded_state or _state.before_any_epoch())
+            return stamped(self._loaded_state or _state.before_any_epoch())
         part, start = self._current()
         if consumed is not None and consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
         division, length = self._division(part), len(self._positions(part, start))
         if self._batches and part._table:
-            return self._state_by_steps(division, start, consumed, len(part._table.steps))
+            return stamped(self._state_by_steps(division, start, consumed, len(part._table.steps)))
         if consumed is None:
-            return _state.saved(division, start, 0 if self._is_unread(part, start) else None, length)
+            return stamped(_state.saved(division, start, 0 if self._is_unread(part, start) else None, length))
         if consumed:
             self._checks.check_resumable(consumed, length - start, self._generation)
         if not (self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()):
-            return _state.saved(division, start, consumed, length)
+            return stamped(_state.saved(division, start, consumed, length))
         is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
         rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
         own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
-        return _counts.state_of_group(division, own, self._group, alone=alone)
+        return stamped(_counts.state_of_group(division, own, self._group, alone=alone))
 
     def _state_by_steps(
         self, division: Division, start: int, consumed: int | None, steps: int

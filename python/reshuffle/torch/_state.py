@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
+from reshuffle._changes import unstamped
 from reshuffle._checkpoint import MAX_COUNT, at_step
 
 VERSION = 2
@@ -83,7 +84,7 @@ def loaded(state: State) -> dict[str, Any]:
             f"the state has version {version}, and this reshuffle reads only up to version {VERSION}; "
             "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
         )
-    return {"checkpoint": None, "trained": None, **state} if state.get("epoch") is not None else {}
+    return {"checkpoint": None, "trained": None, **unstamped(state)} if state.get("epoch") is not None else {}
 
 
 def start_of(state: State, rank: str) -> int:

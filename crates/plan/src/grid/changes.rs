@@ -99,6 +99,13 @@ impl JobSpec {
         spec
     }
 
+    /// How many samples have been added or dropped since the job began.
+    pub fn changed_samples(&self) -> u64 {
+        let Some(grid) = &self.grid else { return 0 };
+        let added = grid.sources.iter().filter(|it| it.added_at.is_some()).map(|it| it.samples);
+        added.chain(grid.removals.iter().map(|it| it.samples.len() as u64)).sum()
+    }
+
     /// With a change that follows the release of this serial and epoch, if there has been one. A change that has been
     /// made already changes nothing, so that a request can be repeated.
     pub fn changed(

@@ -173,6 +173,7 @@ impl TrainerSessions {
             worker: self.name.clone(),
             count: plan.samples.len() as u32,
             corpus_samples: state.spec.sizes.samples(),
+            changed_samples: state.spec.changed_samples(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
             data_file: self.files.data.clone(),

@@ -167,6 +167,7 @@ impl ValidationSessions {
             worker: self.name.clone(),
             count: part.samples.len() as u32,
             corpus_samples: state.spec.sizes.validation_ids().count() as u64,
+            changed_samples: 0,
             rest: None,
             steps: None,
             data_file: self.data_file.clone(),
