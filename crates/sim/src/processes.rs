@@ -112,11 +112,17 @@ impl Scenario {
                 lease: "lease".into(),
                 write_lease,
                 new_list: |len| Ok(reshuffle_list::List::private(len)),
+                long_slice_samples: if Self::hands_over_before_planning(worker) { 1 } else { usize::MAX },
                 has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Duration::ZERO,
         };
         Worker::new(config, &folder.disk, pool)
+    }
+
+    /// Every other worker treats its slices as long ones, so that both ways of handing them over are run.
+    pub fn hands_over_before_planning(worker: usize) -> bool {
+        worker.is_multiple_of(2)
     }
 }
 

@@ -92,6 +92,7 @@ impl Victim {
             lease: "lease".into(),
             write_lease: Arc::new(|_| true),
             new_list: |len| Ok(reshuffle_list::List::private(len)),
+            long_slice_samples: 1,
             has_had_a_slice: Arc::new(|_| false),
         };
         let (identity, masters) =

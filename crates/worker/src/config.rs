@@ -36,6 +36,9 @@ pub struct TrainerFiles {
     pub write_lease: WriteLease,
     pub has_had_a_slice: HasHadASlice,
     pub new_list: NewList,
+    /// Planning the next epoch takes a microsecond or more a sample, so a slice this long is handed over meanwhile.
+    /// If that plan then moves a sample to shrink the data file, a trainer has to ask for its new place.
+    pub long_slice_samples: usize,
 }
 
 /// [`List::shared`], unless the trainers are simulated.

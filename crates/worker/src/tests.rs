@@ -104,6 +104,7 @@ impl Stage {
                 lease,
                 write_lease: Arc::new(|_| true),
                 new_list: |len| Ok(reshuffle_list::List::private(len)),
+                long_slice_samples: 20_000,
                 has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,

@@ -105,6 +105,7 @@ pub fn run(args: Args) -> Result<()> {
             data: data_file,
             lease: lease_file,
             new_list: reshuffle_list::List::shared,
+            long_slice_samples: 20_000,
             write_lease: Arc::new(write_lease),
             has_had_a_slice: Arc::new(move |rank| reshuffle_client::is_marked(&socket, rank)),
         },

@@ -111,6 +111,8 @@ struct Knowledge {
     contested: BTreeSet<End>,
     /// Those that have waited for a released slice which all ranks had given up.
     too_late: BTreeSet<End>,
+    /// The connections that asked where a sample is while it was durable and intact, in another place than they knew.
+    seeking_moved: BTreeSet<End>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -459,6 +461,15 @@ impl WorkerWatch {
         known.waiting.remove(&at);
         known.contested.remove(&at);
         known.too_late.remove(&at);
+        known.seeking_moved.remove(&at);
+        if let Request::Locate { lease, position } = request
+            && Scenario::hands_over_before_planning(self.worker)
+            && self.fault_mix != FaultMix::Random
+            && !self.discarded.contains(&(lease, position))
+            && known.served.1.get(position as usize).is_some_and(|it| self.disk.durable().contains(it))
+        {
+            known.seeking_moved.insert(at);
+        }
         if let (Request::Epoch { rank, .. }, Some(wish)) = (&request, wish_of(&request)) {
             let rivals = known.waiting.iter().filter(|(_, it)| it.0 == rank.index && it.1 != wish);
             known.contested.extend(rivals.flat_map(|(&rival, _)| [rival, at]));
@@ -569,8 +580,15 @@ impl WorkerWatch {
             }
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
+                let has_moved = self.process.seeking_moved.contains(&from);
+                if has_moved && !self.has_rounds {
+                    eprintln!("TEMPMOVED {}", self.name);
+                }
                 ensure!(
-                    self.may_lose_samples() || self.has_rounds || self.was_discarded(*position as usize),
+                    has_moved
+                        || self.may_lose_samples()
+                        || self.has_rounds
+                        || self.was_discarded(*position as usize),
                     "barrier: {} let go of position {position}, which no trainer had discarded",
                     self.name
                 );

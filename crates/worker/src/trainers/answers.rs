@@ -22,10 +22,6 @@ use crate::{cache::SampleCache, epoch::EpochState, tasks::SlicePlan};
 const MUST_DISCARD: &str = "the disk is full of samples that were never discarded; with --rounds, read the slice in order \
      and discard each sample once it is read (part.discard(i), or Dataset(discard=True))";
 
-/// Planning the next epoch takes a microsecond or more a sample, so a long slice is handed over meanwhile. A short one
-/// waits for that plan, which may move its samples.
-const LONG_SLICE_SAMPLES: usize = 20_000;
-
 /// A response, and the list that goes with it.
 pub struct Answer {
     pub response: Response,
@@ -92,7 +88,9 @@ impl TrainerSessions {
         if !self.lease_file.says(lease) {
             return None;
         }
-        if let Some(plan) = state.just_released().filter(|plan| plan.samples.len() >= LONG_SLICE_SAMPLES) {
+        if let Some(plan) =
+            state.just_released().filter(|plan| plan.samples.len() >= self.files.long_slice_samples)
+        {
             let wants_it_all = matches!(waiter.request, Request::Epoch { .. } | Request::Reopen { .. });
             let list =
                 self.listings.coming().filter(|it| wants_it_all && it.is_all_readable())?.list().clone();
