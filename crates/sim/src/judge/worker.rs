@@ -581,9 +581,6 @@ impl WorkerWatch {
             (Response::Located(entry), Request::Locate { position, .. }) => {
                 self.check_entry(*position as usize, entry, &request, slices)?;
                 let has_moved = self.process.seeking_moved.contains(&from);
-                if has_moved && !self.has_rounds {
-                    eprintln!("TEMPMOVED {}", self.name);
-                }
                 ensure!(
                     has_moved
                         || self.may_lose_samples()
