@@ -1,12 +1,14 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
+from itertools import islice
+
 import pytest
 from torch.utils.data import DataLoader
 
 from cluster import in_parallel, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
-from reshuffle.torch import Dataset
+from reshuffle.torch import Dataset, Stream
 
 SMALL_DISKS = ["--readers", 8, "--rounds", 8, "--spare", 0.25]
 
@@ -50,6 +52,14 @@ def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
         loader = DataLoader(dataset, batch_size=16, num_workers=3, collate_fn=list)
         assert sorted(item for batch in loader for item in batch) == sorted(training.items())
     assert passes(cluster, training, range(1, 2))[0] < 0.85
+
+
+def test_a_stream_reads_from_a_disk_of_a_few_samples(up, tmp_path):
+    corpus = write_corpus(tmp_path / "few", samples=97)
+    cluster = up(1, "--readers", 2, "--rounds", 8, "--spare", 0, corpus=tmp_path / "few")
+    stream = Stream(Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, sample: (key, sample)))
+    assert sorted(islice(stream, len(corpus))) == sorted(corpus.items())
+    stream.close()
 
 
 def test_trainers_that_never_discard_are_told_to(up, corpus):

@@ -36,6 +36,8 @@ class Share:
         self._places = self.cells.cells if self.cells else range(len(part))[turns]
         self._first_unread = first_needed
         self._discards = Discards() if discards else None
+        # With rounds, a worker whose disk is smaller than a chunk must hear at once that this rank discards.
+        self._chunk_samples = 1
         self._lock = threading.Lock()
         recognised = self._recognise(part, rest) if rest.done or rest.used_tokens else []
         self._discard(part, chain(self.not_done(range(min(first_needed, len(self._places)))), recognised))
@@ -85,8 +87,9 @@ class Share:
             chunk.append(sample or index)
             read.append(index)
             size += len(sample[2]) if sample else 0
-            if len(chunk) == CHUNK_SAMPLES or size >= CHUNK_BYTES:
+            if len(chunk) == self._chunk_samples or size >= CHUNK_BYTES:
                 break
+        self._chunk_samples = CHUNK_SAMPLES
         if part is not None and read:
             self._first_unread = max(self._first_unread, read[-1] + 1)
             self._discard(part, read)
