@@ -33,6 +33,7 @@ use self::{
 use crate::cluster::Cluster;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+const LAST_FIGURES_WITHIN: Duration = Duration::from_secs(120);
 
 /// What `bench --json` prints: the job's status, and what only a watcher can know.
 #[derive(Serialize)]
@@ -93,7 +94,7 @@ pub fn measure(
         let slices = Vec::from_iter(checksums.iter().map(|checksums| checksums[index]));
         check::epoch(&job.spec(&manifest), &manifest, whole, epoch, &slices)?;
     }
-    let status = cluster.status().context("the master does not answer")?;
+    let status = status_with_all_figures(&mut cluster)?;
     let slice_bytes = job.spec(&manifest).epoch_bytes().max(1) as f64 / sockets.len() as f64;
     let steady = Steady::of(&status.epochs);
     let bytes_time = |(steady, rate): (&Steady, u64)| steady.median_link_bytes as f64 * 8.0 / rate as f64;
@@ -107,6 +108,20 @@ pub fn measure(
         usage: usage::by_role(cluster.nodes()),
         status,
     })
+}
+
+/// With rounds, trainers may finish an epoch before the master has heard that all of it has come.
+fn status_with_all_figures(cluster: &mut Cluster) -> Result<Status> {
+    let give_up_at = Instant::now() + LAST_FIGURES_WITHIN;
+    loop {
+        let status = cluster.status().context("the master does not answer")?;
+        if status.epochs.last().map(|last| last.epoch) == status.epoch {
+            return Ok(status);
+        }
+        ensure!(!cluster.is_interrupted(), "interrupted");
+        ensure!(Instant::now() < give_up_at, "the master has no figures for the last epoch; see its log");
+        thread::sleep(WATCH_EVERY);
+    }
 }
 
 type Trainer<'scope> = ScopedJoinHandle<'scope, Result<Vec<Checksum>>>;
