@@ -114,6 +114,10 @@ impl Args {
             (Err(CorpusError::Empty { .. }), Some((it, manifest)))
                 if it.added_at.is_some() && it.name == name =>
             {
+                ensure!(
+                    weight == it.weight,
+                    "{name} has no file that is new to the job, and the weight of its samples cannot change; leave out --repeat"
+                );
                 manifest.clone()
             }
             (Err(CorpusError::Empty { .. }), Some(_)) => {
