@@ -24,6 +24,8 @@ The store names each sample that leaves or moves, and the loop clears one bit of
 ## What failed
 
 - **Listing ahead was not enough.** Trainers still waited 8 s on a loaded machine, for the next epoch's plan. A slice of 20,000 or more is now handed over meanwhile, and its discards are kept until the plan is in effect.
+  The simulation's slices are short, so every other worker there takes all for long ones. At first 4 of 1,200 seeds then failed, since the judge took any request for a sample's place as proof of its loss.
+  But a plan that shrinks the data file moves samples, and the trainer's hash sends it to ask. The judge now allows that only if the sample was durable and intact when the request came, and 1,200 seeds pass.
   With that limit set to 1, 4 of 1,200 simulated jobs had a trainer ask for a sample's place without a fault, and none broke another rule. So short slices still wait.
 - **Listing samples that were not durable yet, and handing a slice over during a move,** both made trainers ask for places. The simulation found them.
 - **`RLIMIT_FSIZE` binds a memfd too.** Trying again each second hung a restarted worker under that limit. It now keeps the list on its heap, and trainers ask for each entry.
