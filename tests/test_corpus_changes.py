@@ -41,6 +41,7 @@ def test_added_samples_cross_the_link_once_and_outlive_the_masters_record(up, fo
     assert read(job, 0) == sorted(old.items())
     held = job.epoch(1)["w1"]
     assert change(job, "add", f"b={folder}/b") == change(job, "add", f"b={folder}/b") == 2
+    assert "cannot change" in refusal("corpus", job.run, "add", f"b={folder}/b", "--repeat", "b=3")
     assert list(held) == [old[key] for key in held.keys]
     assert read(job, 2) == read(job, 3) == sorted((old | new).items())
     sent = [epoch["payload_bytes"] / sum(map(len, old.values())) for epoch in job.status()["epochs"]]
@@ -105,6 +106,19 @@ def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
     (folder / "a/class0/0.bin").unlink()
     [one], [other] = launch(tmp_path, [2], *flags, machines=2)[0]
     assert sorted(one + other) == sorted(keys)
+
+
+@pytest.mark.parametrize("options", [{}, {"members": ["w0", "w1"]}])
+def test_a_restarted_job_resumes_its_last_epoch_without_the_dropped(tmp_path, folder, options):
+    corpus, (gone, keys) = write_corpus(folder, 60), ("class0/0.bin", tmp_path / "keys")
+    keys.write_text(gone)
+    with Cluster(folder, tmp_path / "run", 2, "--readers", 4) as job:
+        job.epoch(1, **options)
+        change(job, "drop", "--keys", keys)
+    with Cluster(folder, tmp_path / "run", 2, "--readers", 4) as job:
+        assert {key for part in job.epoch(1, **options).values() for key in part.keys} == corpus.keys() - {
+            gone
+        }
 
 
 def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):

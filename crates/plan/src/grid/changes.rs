@@ -88,10 +88,15 @@ impl JobSpec {
         if self.grid.is_some() { self.id() == other.id() } else { self == other }
     }
 
+    /// Whether samples were dropped after the release with this serial.
+    pub fn has_dropped_since(&self, serial: u64) -> bool {
+        self.grid.iter().flat_map(|grid| &grid.removals).any(|it| it.after_serial >= serial)
+    }
+
     /// The spec that the release with this serial goes by. Trainers keep a slice, whatever is dropped meanwhile.
     pub fn as_of(&self, serial: u64) -> Cow<'_, Self> {
         let mut spec = Cow::Borrowed(self);
-        if self.grid.iter().flat_map(|grid| &grid.removals).any(|it| it.after_serial >= serial)
+        if self.has_dropped_since(serial)
             && let Some(grid) = &mut spec.to_mut().grid
         {
             grid.removals.retain(|removal| removal.after_serial < serial);

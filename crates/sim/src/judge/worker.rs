@@ -781,8 +781,10 @@ impl Knowledge {
     }
 
     fn is_met_by(&self, (portion, members): &Wish, release: &Release) -> bool {
+        let has_dropped = self.spec.as_ref().is_some_and(|spec| spec.has_dropped_since(release.serial));
         release.portion() == *portion
-            && members.as_ref().map_or(!self.launch.overrules(release), |named| *named == release.members)
+            && members.as_ref().is_none_or(|named| *named == release.members)
+            && (!self.launch.overrules(release) || members.is_some() && !has_dropped)
     }
 
     /// Whether every rank has such a wish: as its last word, or in a request that still waits.
