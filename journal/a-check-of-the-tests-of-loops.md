@@ -1,6 +1,6 @@
 # Are the new tests of loops as strict?
 
-Someone who wrote neither [the commits](the-position-is-committed.md) nor their tests compared those at ac9e63f8 with the tests of 64043b3a.
+An independent check compared the tests of [commits](the-position-is-committed.md) at ac9e63f8 with the tests of 64043b3a.
 
 **Verdict: the judges are stricter, but the programs were not all kept.** Resuming from every save point proves more than the old comparison of counts, and the thinned cross product loses nothing,
 as the loader sees neither work nor skips. But the maps of [loops](the-tests-of-loops.md) and [frameworks](frameworks-commit-at-their-step.md) left out some programs, and that hid faults.
