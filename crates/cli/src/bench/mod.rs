@@ -33,6 +33,7 @@ use self::{
 use crate::cluster::Cluster;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+const LAST_FIGURES_WITHIN: Duration = Duration::from_secs(120);
 
 /// What `bench --json` prints: the job's status, and what only a watcher can know.
 #[derive(Serialize)]
@@ -79,12 +80,15 @@ pub fn measure(
 
     let sockets: Vec<_> = cluster.nodes().filter_map(|node| node.socket.clone()).collect();
     let (manifest, stop) = (cluster.manifest.clone(), AtomicBool::new(false));
+    let has_failed = AtomicBool::new(false);
     let (peak, checksums, whole) = thread::scope(|scope| {
         let train = |socket| trainer::train(socket, training, &stop);
         let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
-        let whole = scope.spawn(|| Checksum::of_samples(&manifest, 0..manifest.sizes().samples()));
+        let all = (0..manifest.sizes().samples()).take_while(|_| !has_failed.load(Ordering::Relaxed));
+        let whole = scope.spawn(|| Checksum::of_samples(&manifest, all));
         let watched = watch(&mut cluster, trainers, training);
         stop.store(true, Ordering::Relaxed);
+        has_failed.store(watched.is_err(), Ordering::Relaxed);
         let (peak, checksums) = watched?;
         anyhow::Ok((peak, checksums, whole.join().expect("summing does not panic")?))
     })?;
@@ -93,7 +97,7 @@ pub fn measure(
         let slices = Vec::from_iter(checksums.iter().map(|checksums| checksums[index]));
         check::epoch(&job.spec(&manifest), &manifest, whole, epoch, &slices)?;
     }
-    let status = cluster.status().context("the master does not answer")?;
+    let status = status_with_all_figures(&mut cluster)?;
     let slice_bytes = job.spec(&manifest).epoch_bytes().max(1) as f64 / sockets.len() as f64;
     let steady = Steady::of(&status.epochs);
     let bytes_time = |(steady, rate): (&Steady, u64)| steady.median_link_bytes as f64 * 8.0 / rate as f64;
@@ -107,6 +111,20 @@ pub fn measure(
         usage: usage::by_role(cluster.nodes()),
         status,
     })
+}
+
+/// With rounds, trainers may finish an epoch before the master has heard that all of it has come.
+fn status_with_all_figures(cluster: &mut Cluster) -> Result<Status> {
+    let give_up_at = Instant::now() + LAST_FIGURES_WITHIN;
+    loop {
+        let status = cluster.status().context("the master does not answer")?;
+        if status.epochs.last().map(|last| last.epoch) == status.epoch {
+            return Ok(status);
+        }
+        ensure!(!cluster.is_interrupted(), "interrupted");
+        ensure!(Instant::now() < give_up_at, "the master has no figures for the last epoch; see its log");
+        thread::sleep(WATCH_EVERY);
+    }
 }
 
 type Trainer<'scope> = ScopedJoinHandle<'scope, Result<Vec<Checksum>>>;
