@@ -23,3 +23,15 @@ For 75 GB that is 38 s at 2 GB/s, 150 s at 500 MB/s, and 10 minutes on a network
 Found by a sweep of the simulation (seed 1310030674 at the time). A restarted worker whose file is longer than `--disk` cuts it back with no master, and hashes what it keeps. When a master spoke 25 s later, it called an early
 start's slice whole on those hashes, with a byte flipped since. The first directive now ends the trust in them, as a release does. That costs such a worker one more reading of its slice:
 `hashes_made_while_a_file_was_cut_back_with_no_master_are_made_anew_when_one_speaks` in `crates/node/src/worker/tests.rs`.
+
+## What the fixes after 0.1.0 cost
+
+[The scaled job's command](../docs/benchmarks.md#relays) with `--epochs 4`, in release builds on an idle VM of 32 cores. Three runs of each commit, in turn.
+
+| commit | gain | median period of each run | the worst epoch | first epoch | CPU seconds of the whole run |
+|---|---|---|---|---|---|
+| `9c50b6a`, before the fixes | 6.29 | 11.57, 11.56, 11.55 s | 15.10 s | 72.3 s | 370 to 483 |
+| `8a74a51`, with all those to the stream and the disk | 6.29 | 11.50, 11.49, 11.53 s | 12.11 s | 72.3 s | 377 to 395 |
+
+So they cost nothing that shows in this job, whose period the link sets: its bytes need 11.39 s. But its trainers do not train, and ask for the next epoch while that is still arriving.
+It therefore does not show the read-back, which took 3.2 s for slices of 1 GB in a debug build on a busy disk. Multicast and peers were not measured again.
