@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from reshuffle import StateMismatch
+from reshuffle._changes import stamped, unstamped
 
 VERSION = 1
 # An index beyond the end of any share.
@@ -85,7 +86,10 @@ class State:
 
     def as_dict(self) -> dict[str, Any]:
         """It is one text, since torch.distributed.checkpoint may take each field from another rank."""
-        return {"stream_version": VERSION, "stream": json.dumps(self, default=vars, separators=(",", ":"))}
+        return {
+            "stream_version": VERSION,
+            "stream": json.dumps(stamped(vars(self)), default=vars, separators=(",", ":")),
+        }
 
     @classmethod
     def parse(cls, saved: Mapping[str, Any]) -> "State":
@@ -97,7 +101,7 @@ class State:
                 "install the reshuffle that saved it"
             )
         try:
-            fields = json.loads(saved["stream"], object_hook=_with_numbers_as_keys)
+            fields = unstamped(json.loads(saved["stream"], object_hook=_with_numbers_as_keys))
             fields["layout"] = [(worker, ranks) for worker, ranks in fields["layout"]]
             fields["positions"] = {rank: Position(**it) for rank, it in fields["positions"].items()}
             fields["rests"] = {epoch: Rest(**it) for epoch, it in fields["rests"].items()}
