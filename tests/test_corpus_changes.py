@@ -1,5 +1,6 @@
 """`reshuffle corpus add` and `drop`, in mid-job."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -146,6 +147,29 @@ def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
     resumed = open_loader()
     resumed.load_state_dict(state)
     assert list(map(list, resumed)) == [[key for key in batch if key not in gone] for batch in batches[5:]]
+
+
+def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, corpus):
+    from torch.utils.data import DataLoader
+
+    from reshuffle.torch import Dataset, EpochLoader
+
+    def open_loader(job):
+        dataset = Dataset(job.socket("w0"), tail="uneven", transform=lambda key, _: key)
+        return EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch=8)))
+
+    first, second = up(1, "--readers", 4), up(1, "--readers", 4)
+    (tmp_path / "keys").write_text("class0/0.bin")
+    change(first, "drop", "--keys", tmp_path / "keys")
+    loader, resumed, keys = open_loader(first), open_loader(second), []
+    for count, _ in enumerate(loader, 1):
+        loader.commit(count)
+        if count == 1:
+            state = loader.state_dict()
+    with contextlib.suppress(ValueError):
+        resumed.load_state_dict(state)
+        keys = [key for batch in resumed for key in batch]
+    assert not keys
 
 
 def test_a_dropped_row_leaves_the_staging_folder(up, tmp_path, folder):
