@@ -1,6 +1,5 @@
 """`reshuffle corpus add` and `drop`, in mid-job."""
 
-import contextlib
 import json
 import random
 import shutil
@@ -152,6 +151,7 @@ def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
 def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, corpus):
     from torch.utils.data import DataLoader
 
+    from reshuffle import StateMismatch
     from reshuffle.torch import Dataset, EpochLoader
 
     def open_loader(job):
@@ -161,15 +161,14 @@ def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, c
     first, second = up(1, "--readers", 4), up(1, "--readers", 4)
     (tmp_path / "keys").write_text("class0/0.bin")
     change(first, "drop", "--keys", tmp_path / "keys")
-    loader, resumed, keys = open_loader(first), open_loader(second), []
+    loader, resumed = open_loader(first), open_loader(second)
     for count, _ in enumerate(loader, 1):
         loader.commit(count)
         if count == 1:
             state = loader.state_dict()
-    with contextlib.suppress(ValueError):
-        resumed.load_state_dict(state)
-        keys = [key for batch in resumed for key in batch]
-    assert not keys
+    resumed.load_state_dict(state)
+    with pytest.raises(StateMismatch, match="added or dropped"):
+        next(iter(resumed))
 
 
 def test_a_dropped_row_leaves_the_staging_folder(up, tmp_path, folder):
