@@ -760,6 +760,24 @@ def corpus_then_die(job):
         restart_trainers(job, "all restart")
 
 
+def corpus_then_restart(job):
+    """After a change of the corpus, all workers or all nodes restart within the epoch. Trainers go on with
+    their slices, or some restart too.
+    """
+    job.order(held=WORKERS)
+    time.sleep(1)
+    job.curator.change()
+    hosts = job.rng.choice([WORKERS, job.hosts])
+    for host in hosts:
+        bounce(job, host, stays_down=True)
+    for host in hosts:
+        job.start(host)
+    time.sleep(job.rng.uniform(0, 3))
+    if job.rng.random() < 0.5:
+        restart_trainers(job, "one restarts")
+    time.sleep(2)
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -814,12 +832,13 @@ ROUNDS = {
     rot: 2,
     corpus_changes: 14,
     corpus_then_die: 10,
+    corpus_then_restart: 4,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 
 
 def suits(play, settings):
-    if play in (corpus_changes, corpus_then_die):
+    if play in (corpus_changes, corpus_then_die, corpus_then_restart):
         return settings["changes"]
     return play is not alone or settings["rounds"] == 1  # With rounds, no slice is ever whole on its disk.
 
