@@ -88,6 +88,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 509ad8bb | peers, seed 1440031; large samples, 1440034; from 0.2.0, multicast, 1440038, and `--launches`, 1440039 | 8 | 50 | 531 | none |
 | 509ad8bb | `--readers`, without `no_corpus`: seeds 1440032, 1440033 (17 members), and 1440035 to 1440037 | 12 | 71 | 863 | G11 and D30 in 1, G9 in 1, below |
 | 64fba47f | `--readers`, on the rounds that change the corpus: seeds 1440042 and 1440043 | 6 | 52 | 676 | none |
+| 64fba47f | trials of `corpus_then_restart`: seeds 1440044 and 1440045 | 2 | 5 | 52 | D30 in 2, below |
+| 291882ee | each transport, with no round left out: seeds 1440053, 1440056 and 1440059 | 5 | 23 | 402 | none |
+| 291882ee | the same with `--readers`: 1440052, 1440055 and 1440058; on `corpus_then_die`, 1440051, 1440054 and 1440057 | 7 | 45 | 579 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -174,13 +177,14 @@ Fifteen more cuts did not repeat it. Freezing the store's process before a save 
 13664690 fixed the second and the fourth. It fixed the first for a master that had restarted, but not for one that was paused.
 739e3cb6 fixed that and the third, and 279960a1 the split. The cost: if a listed master is silent when the last worker comes, an earlier `init` must be repeated.
 
-**The first runs with readers** found three faults.
+**The first runs with readers** found four faults.
 
 | seeds | what happened | since |
 |---|---|---|
 | 1440021, 1440027, 1440032 | After `corpus drop` and a power cut, workers served the last release for half a second before the new master overruled it. Early trainers read dropped samples and went on, and late ones waited for ever. A script that asked on one worker only showed the wait but not the race, and so passed for the design | fixed by a6e0fda4. The rule on resumes was written afterwards, and fires on all three records |
 | 1440023 | A master of a mixture, restarted with `--readers` but no `--source` or `--repeat`, exited with 2 | fixed by 957640a2 |
 | 1440036 | With 10 readers and 4 rounds, a stretch of steps was 8.1 samples off a source's share, where the guide said about two | not fixed. 416e9fdc narrowed the promise, and the rule follows it |
+| 1440044, 1440045 | After a drop, every worker restarted under trainers that went on, and then one machine's trainers restarted. They waited for the epoch to be redone, and the others for the next | open at 291882ee, as a [known issue](../docs/known-issues.md#the-corpus) |
 
 Seed 1440041 tried `no_corpus` with a mixture after that fix, nine times. Its one report was the check's own mistake: **by_weight** allowed for a source's holes, but not for rounding its weight to whole steps.
 

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+import reshuffle
 from cluster import Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
 from recipes import TRANSPORTS, launch, over, read, refusal
@@ -94,6 +95,22 @@ def test_an_epoch_in_rounds_keeps_its_samples_while_the_corpus_changes(up, tmp_p
     assert read_all(begun) == sorted(old.items())
     assert read_all(job.epoch(1)) == read_all(job.epoch(2)) == sorted((kept | new).items())
     assert not holders(job.run, list(old.values())[:40])
+
+
+def test_one_trainer_may_restart_after_a_drop_and_a_restart_of_every_worker(up, tmp_path, corpus):
+    job = up(2, "--readers", "2")
+    held = job.epoch(0)
+    keys = {name: list(part.keys) for name, part in held.items()}
+    (tmp_path / "keys").write_text(keys["w0"][0])
+    assert change(job, "drop", "--keys", tmp_path / "keys") == 1
+    for name in job.nodes:
+        job.kill(name)
+    for name in job.nodes:
+        job.restart(name)
+    wait_until(lambda: job.status()["term"] > 1, "the master leads again")
+    assert list(held["w0"]) == [corpus[key] for key in keys["w0"]]
+    with reshuffle.connect(job.socket("w1")) as worker:
+        assert list(worker.epoch(0, timeout=10).keys) == keys["w1"]
 
 
 def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
