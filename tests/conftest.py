@@ -36,6 +36,14 @@ def _forget_what_is_owed():
     _exit._owed.clear()
 
 
+@pytest.fixture(autouse=True)
+def _end_accumulation():
+    """All accelerators of a process share one state, which a test may leave part-way through a step."""
+    yield
+    if state := sys.modules.get("accelerate.state"):
+        state.GradientState().sync_gradients = True
+
+
 def pytest_addoption(parser):
     parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
 

@@ -17,7 +17,7 @@ def any_share(rng, kind):
     local_ranks, width, steps = rng.randint(1, 3), rng.randint(1, 5), rng.randint(8, 20)
     ranks = SimpleNamespace(local_rank=rng.randrange(local_ranks), local_ranks=local_ranks)
     holes = sorted(rng.sample(range(steps * width), rng.randrange(4)))
-    table = StepTable(width, range(width), rng.randrange(3), steps, holes, len(holes))
+    table = StepTable(width, range(width), rng.randrange(3), steps, holes, len(holes), len(holes))
     tail, start = rng.choice(["drop", "pad"]), rng.randrange(3)
     if kind is RankPositions:
         length = rng.choice([None, rng.randint(1, 25)])

@@ -85,8 +85,8 @@ impl Case {
 fn uncoded_delivery_sends_what_changed_owner_plus_headers() {
     let Forecast { steady, first_epoch, .. } = Case { scheme: SchemeKind::Uncoded, ..USUAL }.plan();
     assert_eq!((steady.payload_bytes, first_epoch.payload_bytes), (steady.uncoded_bytes, 9_600 * 16_000));
-    // Two frames, a label, a message's head and an envelope come to about 90 bytes a sample.
-    assert!((1.005..1.006).contains(&(1.0 / steady.gain())), "{steady:?}");
+    // A frame, a label, a message's head and an envelope come to about 70 bytes a sample.
+    assert!((1.004..1.005).contains(&(1.0 / steady.gain())), "{steady:?}");
     assert!((steady.period_s - steady.link_bytes as f64 / 1e8).abs() < 1e-6);
     assert_eq!(steady.peak_disk_slices, 1.0);
 }
@@ -153,7 +153,9 @@ fn a_disk_that_holds_the_corpus_only_beside_a_heavy_slice_is_sent_a_little_again
 fn loss_adds_repair_and_nothing_else() {
     let large = Case { mean_bytes: 1_000_000, ..USUAL };
     let (clean, lossy) = (large.plan().steady, Case { loss: 0.01, ..large }.plan().steady);
-    assert!((lossy.link_bytes - lossy.repair_bytes).abs_diff(clean.link_bytes - clean.repair_bytes) < 10);
+    // With no loss at all a block is one frame, so the bytes without repair are compared at two rates of loss.
+    let rare = Case { loss: 1e-9, ..large }.plan().steady;
+    assert!((lossy.link_bytes - lossy.repair_bytes).abs_diff(rare.link_bytes - rare.repair_bytes) < 10);
     assert!((1.015..1.025).contains(&(lossy.link_bytes as f64 / clean.link_bytes as f64)), "{lossy:?}");
 }
 
