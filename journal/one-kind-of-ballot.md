@@ -47,3 +47,8 @@ It does find one under each of eight weakened rules, and beyond each [stated lim
 - **Counting folders under one name.** Machines that had missed a `--new-job` outvoted the new job, and it was deleted. Such a launch is now refused.
 - **The size.** We expected half the code. Without tests, the files that agree on, keep and find the record had about 2,800 lines in 0.2.0, and have about 3,900.
   The rules are 690 of those. The rest is links between masters, saves beside the event loop, fetching and patching records, and deciding which holders belong.
+
+## Sweeps
+
+At ac9e63f8, 4 of 140,000 new seeds failed (from 7100000000): two early evictions, and two terms claimed with no quorum. b9342d84 mended them. At 225570b7, none of 40,000 failed (from 7200000000).
+Seed 102000000364 was the judge's mistake: under etcd it wanted no answer at all from other masters, who are now asked after a power cut.
