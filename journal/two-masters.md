@@ -105,3 +105,8 @@ That includes a second master that takes over after the first has put its stale 
 
 Several of the limits above are gone: see [workers that had forgotten](bug-quorums-that-had-forgotten.md), [etcd after a loss](bug-etcd-trusted-after-a-loss.md),
 [removing a majority](bug-removing-a-majority.md) and [one name that voted twice](bug-one-name-voted-twice.md).
+
+## Two unreachable masters kept out a third
+
+A leader that hears no majority offers its lead every 10 s, and the first standby to look takes it. In one test run, two masters that no node reached passed it back and forth three times, and the job waited for over 40 s.
+A master that has led now waits 200 ms before it claims, so one that has not comes first.

@@ -21,6 +21,9 @@ use super::{
 };
 
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// How long a former leader leaves a vacant lead to the others. Otherwise two masters that no node reaches could pass
+/// it back and forth, and keep out a third. It is well under the time for which a leader offers the lead.
+const HEAD_START: Duration = Duration::from_millis(200);
 const COPY_EVERY: Duration = Duration::from_secs(5);
 const STANDING_BY: &str = "standing by";
 
@@ -32,6 +35,7 @@ pub struct Candidate {
     corpus: Option<CorpusPaths>,
     copy: FolderCopy,
     copied_at: Option<Instant>,
+    has_led: bool,
     /// No other master has saved since this one led, so its copy is the latest.
     led_last: bool,
     /// When etcd was first found to have lost the record, while it lacks that.
@@ -64,7 +68,17 @@ impl Candidate {
         corpus: Option<CorpusPaths>,
         copy: FolderCopy,
     ) -> Self {
-        Self { etcd, name, launch, corpus, copy, copied_at: None, led_last: false, blank_since: None }
+        Self {
+            etcd,
+            name,
+            launch,
+            corpus,
+            copy,
+            copied_at: None,
+            has_led: false,
+            led_last: false,
+            blank_since: None,
+        }
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, or one that
@@ -76,7 +90,7 @@ impl Candidate {
             let news = match self.try_to_win(check) {
                 Ok(Some(victory)) => {
                     tracing::info!("elected to lead");
-                    self.led_last = true;
+                    (self.has_led, self.led_last) = (true, true);
                     return Ok(victory);
                 }
                 Ok(None) => STANDING_BY.to_owned(),
@@ -111,6 +125,9 @@ impl Candidate {
         // After a wipe the last leader has the best copy, so it is given time to come first.
         if !self.led_last && self.blank_since.is_some_and(|since| since.elapsed() < LEASE) {
             return Ok(None);
+        }
+        if self.has_led {
+            thread::sleep(HEAD_START);
         }
         let lease = LeaderLease::claim(&self.etcd, &self.name, self.launch, leader);
         let Some(lease) = lease.map_err(Failure::EtcdUnavailable)? else { return Ok(None) };
