@@ -208,6 +208,11 @@ class Cluster:
         parts = in_parallel(lambda name: self.connect(name).epoch(epoch, PATIENCE_S, **options), workers)
         return dict(zip(workers, parts, strict=True))
 
+    def await_added(self, *names):
+        """A removed worker refuses its trainers until it has found the leader, and heard that it is back."""
+        for worker in map(self.connect, names):
+            wait_until(lambda it=worker: (job := it.job()) and it.name() in job.members, "it knows")
+
     def command(self, verb, *arguments):
         """The output of `reshuffle VERB RUN ARGUMENTS`, which must succeed."""
         argv = [self.program, verb, self.run, *map(str, arguments)]

@@ -26,6 +26,11 @@ def processes_under(folder):
     return [process for process in processes if str(folder) in " ".join(process.info["cmdline"] or ())]
 
 
+def await_no_nodes():
+    """Runs inside Ray's namespace, whose end would kill them."""
+    wait_until(lambda: not processes_under(os.environ["FOLDER"]), "no node is left")
+
+
 @pytest.mark.timeout(600)
 def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_path):
     subprocess.run(["reshuffle", "credentials", tmp_path / "credentials"], check=True)
@@ -33,6 +38,7 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
     with tempfile.TemporaryDirectory() as ray_folder:
         variables = {
             "PYTHONPATH": str(TESTS),
+            "FOLDER": str(tmp_path),
             "RESHUFFLE_PORT": str(free_port()),
             "RAY_TMPDIR": ray_folder,
             "HOME": ray_folder,  # where Ray writes a token
@@ -42,7 +48,10 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
             "RAY_TRAIN_HEALTH_CHECK_INTERVAL_S": "0.2",
             "GLOO_SOCKET_IFNAME": "lo",
         }
-        argv = [sys.executable, TESTS / "run_on_ray.py", digits, tmp_path]
+        # Ray kills processes by id, and ids wrap within seconds. So it must not see those of other tests.
+        namespace = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc"]
+        script = '"$0" "$1" "$2" "$FOLDER"; "$0" -c "import test_ray; test_ray.await_no_nodes()"; true'
+        argv = [*namespace, "bash", "-ec", script, sys.executable, TESTS / "run_on_ray.py", digits]
         driver = subprocess.Popen(argv, env=os.environ | variables, start_new_session=True)
         assert wait_and_kill_group(driver) == 0
 
@@ -54,7 +63,6 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
         kept += [rank[:steps] for rank in ranks]
     assert_each_once(kept + last, digits, EPOCHS, padding=1)
     assert [path.name for path in tmp_path.glob("disk*/run-*")] == ["run-0"] * 3, "survivors keep their disks"
-    wait_until(lambda: not processes_under(tmp_path), "no node is left")
 
 
 def test_a_launch_that_is_refused_raises_with_the_reason(tmp_path):

@@ -561,6 +561,7 @@ def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up
     wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
     cluster.restart("m0")
     subprocess.run([cluster.program, "members", standby, "add", *rest], check=True, timeout=PATIENCE_S)
+    cluster.await_added(*rest)
     cluster.epoch(1)
     for name in ("m1", *cluster.workers):
         cluster.kill(name)
@@ -585,6 +586,7 @@ def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_
     cluster.kill("w1")
     add = [cluster.program, "members", standby, "add", "w2"]
     wait_until(lambda: subprocess.call(add) == 0, "one is added back")
+    cluster.await_added("w2")
     cluster.epoch(1, grown)
     for name in ("m1", *grown):
         cluster.kill(name)
