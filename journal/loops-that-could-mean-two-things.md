@@ -11,12 +11,12 @@ In each, two programs make the same calls and need different answers.
 |---|---|---|
 | resumes a state of 0.2.0 that owes batches of the job's last epoch | the process exits with 1 | Returning their epoch from `next_epoch` would step the scheduler twice, for every such state from an earlier epoch. |
 | divides the dataset by hand in its only epoch | the process exits with 1 | Until it ends, it reads as a whole shuffled pass does. |
-| commits marks, counts its own epochs, names none, and saves before a new pass's first commit | it resumes in that pass, led by the owed batches | Refusing would also refuse every endless loop over `marked()`. |
+| commits marks, counts its own epochs, names none, and saves before a new pass's first commit | refused, as with counts | It used to resume in that pass, to spare endless loops a line. That gave one pass too many to a loop that works out its count from its commits. |
 | never steps its prepared optimizer | a save at the first batch is refused if a checksum of the weights has changed | Tensors' versions miss writes to `.data`. Refusing all saves before the first step would refuse ordinary programs. |
 | sets the dataset's epoch under a stock Accelerate loader | raises if that loader's count differs | Choosing by the stack took a second loader's peek for the next epoch. |
 | gives a used or loaded `EpochLoader` to a new Lightning Trainer | raises | Ignoring the Trainer's epoch would miss a rollback to an earlier checkpoint. |
 | catches a bad batch on one rank | a flag in the group's store makes that epoch's counts each rank's own, until `gather` | Gathering in the save would hang a rank that saves alone. |
-| reads a whole resumed rest as a look, of any length | the next pass raises, or the first commit | Raising at once would stop programs that only read. |
+| reads a whole resumed rest as a look, of any length; or through `marked()`, and stops at its last batch | the next pass raises, or the first commit | Raising at once would stop programs that only read. |
 | calls `end_epoch` after a long look at the next pass | raises | |
 | takes several steps on one batch under Accelerate | refused from the second step on | |
 
@@ -34,10 +34,35 @@ Without it, ranks with unequal counts could not share a state. So a rank that sa
 
 The store's own calls have no timeout, so a save hung for ever once the store's machine was frozen. Each call now runs on a thread, which a save gives 10 s.
 
-## What no call shows
+## A loop with its own count of epochs
 
-- A loop that reads `next_epoch` and then starts elsewhere. Its short pass warns.
-- `consumed=` short of the dataset's length at the end of an epoch under `drop_last`. The samples are exact, the epoch's end runs again, and saving warns.
-- A marks loop that names no epoch, and works out its count from what it has committed. In the third row's case it now gets one pass too many. It was already wrong if it saved at an epoch's last batch with that epoch's number.
-- A look through `marked()` that uses up a resumed rest. A prefetcher that runs on across epochs does the same.
-- Accelerate's very first step on a batch that has several.
+Take a state that owes the last batches of epoch e, saved behind a prefetcher that had run out. Three programs load it, read `next_epoch`, and begin a pass:
+
+| program | its first pass must be |
+|---|---|
+| starts its `range` at `next_epoch` | whatever fits the number that it was given |
+| only logs that, and has saved e as its count, within the pass | the owed batches |
+| only logs that, and has saved e + 1, after the pass | the owed batches, and all of epoch e + 1 |
+
+They make the same calls until one of them stops, and the loader is not told of a job's end. So one answer serves all three, and is wrong for the second or the third, unless it refuses the first too.
+The first is the documented loop. Hence the contract: to read `next_epoch` after a load is to say that the loop starts there, and `set_epoch` overrules that. The short pass warns.
+
+| option | why not |
+|---|---|
+| `next_epoch` is e + 1, and the owed batches lead | The second program is then wrong, and a job's last epoch has no pass for them. |
+| return an object that notes whether it became a `range`'s start | `range` does not tell a subclass of `int`. Any other type breaks `json` and `isinstance` at rare resumes, and a comparison would still have to be guessed at. |
+| refuse unless `set_epoch` is called | The documented loop would be refused behind any prefetcher. |
+
+A loop that commits marks and reads nothing had said nothing, and was let through for the sake of endless loops. It is now refused like any other, and an endless loop says where it starts.
+That deleted a note from the state.
+
+## Statements that can be false
+
+[The guide](../docs/resuming.md#what-your-calls-say) lists them. For each, a right program makes the same calls, and is one that must keep working.
+
+| the statement | the right program |
+|---|---|
+| `consumed=` short of the dataset's length under `drop_last`, after the epoch's end has run. The samples are exact, and saving warns | saves after the last whole batch, before that end; or reads the remainder by hand |
+| a commit of a later mark, after a look has read `marked()` until it stopped | carries its gradients over a rest that is shorter than a step |
+| Accelerate's very first step, on a batch that has several. From the second step on, states are refused | any that saves after its first step |
+| a count of its own that is one behind, saved at an epoch's last batch | saves `epoch + 1` there, or counts only steps |

@@ -249,12 +249,15 @@ def test_batches_that_untrained_leaves_owed_raise_in_a_loop_that_names_no_epoch(
         next(iter(loader))
 
 
-@pytest.mark.filterwarnings("ignore:this pass has only")
-def test_a_loop_with_its_own_count_of_epochs_may_log_next_epoch(socket):
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_a_loop_that_has_read_next_epoch_starts_there_unless_it_names_another(socket, epoch):
     train(saver := new_loader(socket), every=4)
-    loader = new_loader(socket, saver.state_dict())
-    print(loader.next_epoch)
-    assert [place for _ in range(1, EPOCHS) for place in train(loader)] == ORDER[96:]
+    naming, silent = (new_loader(socket, saver.state_dict()) for _ in range(2))
+    assert naming.next_epoch == silent.next_epoch == 0
+    naming.set_epoch(epoch)
+    assert [place for _ in range(epoch, EPOCHS) for place in train(naming)] == ORDER[96:]
+    with pytest.warns(UserWarning, match="starts elsewhere"):
+        assert train(silent) == ORDER[96:101]
 
 
 def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):

@@ -14,7 +14,7 @@ from cluster import in_parallel
 from loop_judge import AHEAD, COUNTS, EPOCH_BATCHES, EPOCHS, MARKS, UNTOLD, Run, judge, number_of, outcomes
 from reshuffle import Error, one_for_one
 from reshuffle.torch._length_check import LengthDiffers
-from wrappers import IN_STEP, PREFETCHERS, REGROUPERS, in_groups, joined, merged, on_device, pipe
+from wrappers import IN_STEP, PREFETCHERS, REGROUPERS, in_groups, joined, merged, on_device
 
 WRAPPERS = IN_STEP | PREFETCHERS | REGROUPERS
 
@@ -201,8 +201,10 @@ def test_a_loop_may_work_on_a_batch_in_any_way(socket, work):
     judge(socket, partial(epochs, wrap=WRAPPERS["one ahead"], work=work, skips=(0, 4)), AHEAD)
 
 
-def endless(run):
+def endless(run, says_where_it_starts=True):
     """Knows nothing of epochs, and ends after the job's last batch."""
+    if says_where_it_starts:
+        run.loader.set_epoch(run.loader.next_epoch)
     while not run.trained or run.trained[-1] < EPOCHS * 101 - 1:
         for batch in run:
             yield batch
@@ -212,12 +214,13 @@ def endless(run):
 
 @pytest.mark.parametrize("wrapper", ["none", "one ahead", "three ahead", "preloading", "merges copies"])
 def test_marks_run_on_across_epochs(socket, wrapper):
-    def program(run, work):
-        for batch in pipe(endless, WRAPPERS[wrapper])(run):
+    def program(run, work, **options):
+        for batch in WRAPPERS[wrapper](endless(run, **options)):
             work(run, batch)
 
     for work in plain, accumulating:
         judge(socket, partial(program, work=work), MARKS)
+        assert not outcomes(socket, partial(program, work=work, says_where_it_starts=False), MARKS)["wrong"]
 
 
 def drops_a_loss_that_is_not_finite(run):
@@ -375,6 +378,21 @@ def test_a_loop_that_counts_its_epochs_and_names_none_is_exact_or_raises(socket,
     assert set(outcomes(socket, program, way)) == {"exact", "refused"}
 
 
+@pytest.mark.parametrize("count", ["of passes", "of committed epochs"])
+def test_a_loop_that_commits_marks_and_names_no_epoch_is_exact_or_raises(socket, count):
+    """Both counts make the same calls, but differ in a pass that has had no commit yet."""
+
+    def program(run):
+        passes, samples = run.trained.count("pass"), len(run.trained) - run.trained.count("pass")
+        for _ in range(passes if count == "of passes" else samples // 101, EPOCHS):
+            for batch in run:
+                accumulating(run, batch)
+            if count == "of passes":
+                run.trained.append("pass")
+
+    assert set(outcomes(socket, program, MARKS)) == {"exact", "refused"}
+
+
 def passes_over_the_short_batch(run, batches):
     for batch in batches:
         if number_of(batch) % EPOCH_BATCHES < 12:
@@ -491,8 +509,12 @@ def test_a_loop_may_log_the_length_once_a_whole_pass_has_shown_that_it_does_not_
 
 @pytest.mark.parametrize(
     "look",
-    [lambda it: islice(it, 5), lambda it: islice(it.through(one_for_one(WRAPPERS["one ahead"])), 1)],
-    ids=["five batches", "through a stage"],
+    [
+        lambda it: islice(it, 5),
+        lambda it: islice(it.through(one_for_one(WRAPPERS["one ahead"])), 1),
+        lambda it: islice(it.marked(), 1),
+    ],
+    ids=["five batches", "through a stage", "with marks"],
 )
 def test_a_look_before_the_loop_never_uses_up_a_resumed_rest(socket, look):
     def program(run):

@@ -70,7 +70,7 @@ class Course:
         self._loaded: Saved | None = None
         # Where the loaded state's first pass begins.
         self._loaded_start = self._edge(0)
-        self._loop_epoch = self._marked_epoch = 0
+        self._loop_epoch = 0
         self._read_epoch = -1
         self._has_left = self._awaits_loop = self._has_handed_out = False
         self._counted: Tally | None = None
@@ -109,10 +109,7 @@ class Course:
         )
         if rest and rest.may_be_a_look and mark.epoch > rest.epoch and is_first_word:
             raise _rest_was_not_committed(rest.epoch)
-        is_new = mark != self.commits.latest
         self.commits.add(mark)
-        if is_new:
-            self._marked_epoch = 0
         self.is_told = True
 
     def forget_count(self) -> None:
@@ -166,8 +163,7 @@ class Course:
 
     def next_epoch(self) -> int:
         """A program that asks is taken to start its loop there."""
-        if self._awaits_loop:
-            self._awaits_loop, self._marked_epoch = False, 0
+        self._awaits_loop = False
         # A state of 0.2.0 names the epoch after its owed batches, even if the job has no such epoch.
         if self._loaded and self._read_epoch < 0 and self.start.epoch < self.epoch and not self.is_led:
             _exit.owe(
@@ -185,7 +181,7 @@ class Course:
 
     def set_epoch(self, epoch: int) -> None:
         current, start = self.current, self.resumes_from
-        self._awaits_loop, self._marked_epoch = False, 0
+        self._awaits_loop = False
         self._see_to_owed()
         if epoch == current.epoch + 1 and current.is_read_through:
             self._move_on(is_named=True)
@@ -214,8 +210,6 @@ class Course:
     def known_pass(self) -> Pass:
         """As `open_pass`, but raises if the program could mean either of two."""
         self._see_to_owed()
-        if self._awaits_loop and self._marked_epoch:
-            self.current, self._awaits_loop = Pass(self.start, self._marked_epoch), False
         current = self.open_pass()
         if self.is_led:
             return current
@@ -225,7 +219,8 @@ class Course:
             raise PositionUnknown(
                 f"epoch {self._read_epoch} was read to its end, but its last batches were not committed. "
                 "Start the loop at loader.next_epoch to give them a pass, or call loader.set_epoch(epoch) "
-                "before each pass. If the loop drops them on purpose, call loader.end_epoch() before saving"
+                "before each pass. A loop that counts no epochs needs loader.set_epoch(loader.next_epoch) "
+                "after the load. If the loop drops them on purpose, call loader.end_epoch() before saving"
             )
         if self._has_left and self.resumes_from and not (current.is_named or current.tallies):
             warnings.warn(
@@ -248,18 +243,16 @@ class Course:
         current = self.current
         tally.add(mark, has_failed=has_failed)
         self._has_handed_out = True
-        # Marks run on across passes, so their loop may name no epoch. It then resumes in the pass it was in.
-        if tally.is_marked and tally.attempts == 1 and not self.is_led:
-            self._marked_epoch = current.epoch
-        if tally.is_marked or mark.epoch <= self._read_epoch:
+        if mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
-            is_a_rest = current.start.is_mid_epoch and tally.count > 0
-            current.may_be_a_look = is_a_rest and (self.is_staged or not tally.is_marked)
+            current.may_be_a_look = current.start.is_mid_epoch and tally.count > 0
             current.is_read_through, self._read_epoch = True, mark.epoch
 
-    def run_out(self, ended: Pass) -> None:
+    def run_out(self, ended: Pass, tally: Tally) -> None:
         ended.is_read_through = True
+        # Marks outlast their pass, so a later commit may still cover them.
+        ended.may_be_a_look &= self.is_staged or not tally.is_marked
         self._has_left |= ended is self.current and not self.is_led
 
     def saved(self) -> Saved:
@@ -267,13 +260,11 @@ class Course:
             return untold
         position = self.position
         owes_read = self._read_epoch >= position.next_epoch
-        named = max(self._loop_epoch, position.next_epoch)
         return Saved(
             position,
             loop_epoch=self._loop_epoch if self._loop_epoch > position.next_epoch else 0,
             read_epoch=self._read_epoch if owes_read else None,
             has_left=owes_read and self._has_left and self._loop_epoch <= self._read_epoch,
-            marked_epoch=self._marked_epoch if self._marked_epoch > named else 0,
         )
 
     def load(self, saved: Saved, start: Position | None = None) -> None:
@@ -283,8 +274,7 @@ class Course:
         self._jump(Pass(first, max(first.epoch, saved.loop_epoch)), saved.position)
         self._loaded, self._loop_epoch = saved, saved.loop_epoch
         self._read_epoch = -1 if saved.read_epoch is None else saved.read_epoch
-        self._has_left, self._marked_epoch = saved.has_left, saved.marked_epoch
-        self._awaits_loop = saved.has_left or bool(saved.marked_epoch)
+        self._has_left = self._awaits_loop = saved.has_left
 
     def untold(self) -> Saved | None:
         """The state that says only what has been handed out. None if nothing has."""

@@ -92,8 +92,6 @@ class Saved:
     """The last epoch of which every batch had been handed out, if some of those are owed."""
     has_left: bool = False
     """Whether the loop may have counted that epoch as done."""
-    marked_epoch: int = 0
-    """The epoch into which marks had run on since the last commit, if batches of an earlier one are owed."""
     step_batches: int = 0
     """How many batches a commit covers, if the loop accumulates."""
     steps_at_end: bool | None = None

@@ -170,7 +170,10 @@ class EpochLoader:
 
     @property
     def next_epoch(self) -> int:
-        """The epoch that the next pass reads. After `load_state_dict`, where the training loop starts."""
+        """The epoch that the next pass reads.
+
+        To read it after `load_state_dict` says that the loop starts there, unless `set_epoch` follows.
+        """
         self._follow_dataset()
         return self._course.next_epoch()
 
@@ -350,7 +353,7 @@ class EpochLoader:
                             self._raised.add(span.epoch)
         finally:
             tally.is_open = False
-        course.run_out(current)
+        course.run_out(current, tally)
         if goes_by_length and current is course.current:
             current.ran_out_after = length
             self._lengths.note_end(*self._end_of(current))
