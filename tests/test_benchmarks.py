@@ -1,6 +1,7 @@
 """The benchmarks at a tiny size, to see that they measure the right things. No speed is judged here."""
 
 import contextlib
+import importlib
 import json
 import os
 import shutil
@@ -10,6 +11,7 @@ import sys
 import time
 from pathlib import Path
 
+import numpy
 import pytest
 
 from cluster import PATIENCE_S, free_port, wait_until
@@ -68,6 +70,24 @@ def test_the_kernel_counts_next_to_nothing_on_the_link_when_workers_copy_from_ea
 
     assert report["roles"] == ["sender"]
     assert (0.2 if fault else 0) < report["link_slices"] < most_slices
+
+
+def test_a_job_too_large_to_list_is_judged_by_its_checksums_as_workers_are_replaced(tmp_path, monkeypatch):
+    corpus, here = "synthetic:samples=5000,size=20,seed=3", "127.0.0.1"
+    flags = f"--me {here} --observer {here} --masters {here} --senders {here} --hosts {here} --workers 3"
+    flags += f" --job trial --dir {tmp_path} --observer-port {free_port()} --master-port {free_port()}"
+    flags += f" --metrics {here}:0 --corpus {corpus} --transport peers --readers 6 --epochs 2"
+    argv = [sys.executable, "-m", "benchmarks.machines", *flags.split(), "--checksums", "--replace-after-s=1"]
+    done = subprocess.run(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S)
+    assert "10,000 samples read in 6 slices, with 2 workers replaced: 0 breaches" in done.stdout
+
+    lines = read_lines((tmp_path / "trial/records").glob("*.jsonl"))
+    last = [line for line in lines if line["kind"] == "summed"][-1]
+    monkeypatch.syspath_prepend(ROOT)
+    checksums = importlib.import_module("benchmarks.machines.checksums")
+    one, two = (checksums.checksum(numpy.array([number], "<u8")) for number in (1, 2))
+    last["checksum"] += one - two
+    assert list(checksums.breaches(lines, corpus, 3, 2)) == ["epoch 1: the slices are not the corpus"]
 
 
 def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_destroyed_one(tmp_path):

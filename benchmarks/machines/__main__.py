@@ -69,10 +69,23 @@ def parse_args():
     # Keeps the job at its size through faults; the gain was not measured. Off, since the product leaves that
     # to an operator. Turn it on if faults outlast --evict-after. See journal/on-real-machines.md.
     run.add_argument("--readmit", action="store_true", help="add an evicted worker again once it is back")
+    run.add_argument(
+        "--checksums",
+        action="store_true",
+        help="record a checksum for each slice, and no keys: for billions of synthetic samples of one size."
+        " Trainers read every epoch, and no machine may be lost",
+    )
+    run.add_argument(
+        "--replace-after-s",
+        type=float,
+        help="with --checksums: replace a worker by an empty one in each epoch, so long after it could ask",
+    )
     run.add_argument("--patience-s", type=float, default=900, help="an epoch that takes longer ends the run")
     run.add_argument("--skew-s", type=float, default=0.1, help="how far the machines' clocks may differ")
 
     args, master_flags = parser.parse_known_args()
+    if args.replace_after_s is not None and not args.checksums:
+        parser.error("--replace-after-s needs --checksums")
     args.master_flags = master_flags
     args.workers = args.workers or len(args.hosts)
     args.dir = args.dir.absolute() / args.job

@@ -9,16 +9,22 @@ PREFIX = "synthetic:"
 STEP = 0x9E3779B97F4A7C15
 
 
+def synthetic_settings(corpus: str) -> tuple[int, int, float, int]:
+    """Its samples, mean size, sigma and seed."""
+    given = {"sigma": "0", "seed": "0"} | dict(it.split("=") for it in corpus.removeprefix(PREFIX).split(","))
+    return int(given["samples"]), int(given["size"]), float(given["sigma"]), int(given["seed"])
+
+
 def synthetic_listing(corpus, part, parts):
     """One of so many parts of {key: [size, hash]}, as checker.py takes it. Empty for any other corpus."""
     if not corpus.startswith(PREFIX):
         return {}
-    settings = {"sigma": 0, "seed": 0} | dict(it.split("=") for it in corpus.removeprefix(PREFIX).split(","))
-    samples, mean_bytes, seed = (int(settings[name]) for name in ("samples", "size", "seed"))
+    samples, mean_bytes, sigma, seed = synthetic_settings(corpus)
     listing = {}
     for number in range(part, samples, parts):
-        size = log_normal_size(mean_bytes, float(settings["sigma"]), (number + 0.5) / samples)
-        listing[str(number)] = [size, hashlib.sha256(content(seed, number, size)).hexdigest()[:32]]
+        size = log_normal_size(mean_bytes, sigma, (number + 0.5) / samples)
+        (content,) = contents(seed, numpy.array([number], "<u8"), size)
+        listing[str(number)] = [size, hashlib.sha256(content).hexdigest()[:32]]
     return listing
 
 
@@ -32,11 +38,11 @@ def log_normal_size(mean_bytes, sigma, quantile):
     return math.floor(mean_bytes * math.exp(sigma * (deviations - sigma / 2)) + 0.5)
 
 
-def content(seed, number, size):
-    """The output of SplitMix64, from a state that the seed and the sample's number fix."""
-    state = mix(mix(numpy.array([seed ^ STEP], "<u8")) + numpy.uint64(number))
-    counters = numpy.arange(1, size // 8 + 2, dtype="<u8") * numpy.uint64(STEP) + state
-    return mix(counters).view("u1")[:size]
+def contents(seed: int, numbers: numpy.ndarray, size: int) -> numpy.ndarray:
+    """A row for each sample: the output of SplitMix64, from a state that the seed and its number fix."""
+    states = mix(mix(numpy.array([seed ^ STEP], "<u8")) + numbers)
+    counters = numpy.arange(1, size // 8 + 2, dtype="<u8") * numpy.uint64(STEP) + states[:, None]
+    return mix(counters).view("u1")[:, :size]
 
 
 def mix(words):

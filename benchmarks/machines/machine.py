@@ -2,21 +2,57 @@
 
 import contextlib
 import itertools
+import multiprocessing
 import shutil
 import subprocess
 import threading
 import time
+from argparse import Namespace
+from typing import Any
 
 from tests.faults.observe import disk_usage
 from tests.faults.trainer import Trainer
 
-from . import nodes, usage
+from . import checksums, nodes, usage
 from .listing import synthetic_listing
 from .records import FINISHED, SentRecord
 
 LOOK_EVERY_S = 1
 # The checker spends a slice's worth of work on each look at a disk.
 LOOKS_A_DISK_LOOK = 4
+
+
+class Processes:
+    """A machine's nodes. One thread may look at them while another replaces one."""
+
+    def __init__(self, args: Namespace, mine: list[nodes.Node]) -> None:
+        self._commands = {node.name: nodes.command(args, node) for node in mine}
+        self._dir, self._lock = args.dir, threading.Lock()
+        self._running = {name: subprocess.Popen(command) for name, command in self._commands.items()}
+
+    def look(self) -> tuple[dict[str, int], dict[str, Any]]:
+        """The status of each node that has ended by itself since the last look, and the others' usage."""
+        with self._lock:
+            ended = [name for name, process in self._running.items() if process.poll() is not None]
+            statuses = {name: self._running.pop(name).wait() for name in ended}
+            pids = [process.pid for process in self._running.values()]
+            figures = {"counters": usage.counters(pids), "peak_memory_bytes": usage.peak_memory_bytes(pids)}
+            return statuses, figures
+
+    def replace(self, worker: str) -> None:
+        with self._lock:
+            self._stop(worker)
+            shutil.rmtree(self._dir / worker, ignore_errors=True)
+            self._running[worker] = subprocess.Popen(self._commands[worker])
+
+    def close(self) -> None:
+        with self._lock:
+            for name in list(self._running):
+                self._stop(name)
+
+    def _stop(self, name: str) -> None:
+        with self._running.pop(name) as process:
+            process.kill()
 
 
 def run(args):
@@ -26,31 +62,26 @@ def run(args):
     record = SentRecord(folder, args.job, args.me, (args.observer, args.observer_port), args.patience_s)
     if not record.is_new:
         record.write("fault", began=time.time(), name="restart", nodes=[node.name for node in mine])
-    elif workers:
+    elif workers and not args.checksums:
         hosts = sorted(set(args.hosts[: args.workers]))
         record.write("listing", samples=synthetic_listing(args.corpus, hosts.index(args.me), len(hosts)))
     record.await_start()
-    with contextlib.ExitStack() as stack:
-        processes = {}
-        for node in mine:
-            processes[node.name] = stack.enter_context(subprocess.Popen(nodes.command(args, node)))
-            stack.callback(processes[node.name].kill)
-        threading.Thread(target=train_all, args=[args, record, workers], daemon=True).start()
-        watch(args, record, processes, workers)
+    with contextlib.closing(Processes(args, mine)) as processes:
+        threading.Thread(target=train_all, args=[args, record, processes, workers], daemon=True).start()
+        watch(args, record, processes, [] if args.checksums else workers)
     record.await_delivery()
-    for name in [*processes, args.me]:
+    for name in [*(node.name for node in mine), args.me]:
         shutil.rmtree(args.dir / name, ignore_errors=True)
     return 0
 
 
 def watch(args, record, processes, workers):
-    """Records the machine's usage, its workers' disks and any node that dies, until the run ends."""
-    running, life = dict(processes), time.time()
+    """Records the machine's usage, these workers' disks and any node that dies, until the run ends."""
+    life = time.time()
     for look in itertools.count():
-        for name in [name for name, process in running.items() if process.poll() is not None]:
-            record.write("failure", message=f"{name} ended by itself, with status {running.pop(name).poll()}")
-        pids = [process.pid for process in running.values()]
-        figures = {"counters": usage.counters(pids), "peak_memory_bytes": usage.peak_memory_bytes(pids)}
+        ended, figures = processes.look()
+        for name, status in ended.items():
+            record.write("failure", message=f"{name} ended by itself, with status {status}")
         record.write("usage", machine=args.me, life=life, **figures)
         for worker in workers if look % LOOKS_A_DISK_LOOK == 0 else []:
             with contextlib.suppress(FileNotFoundError):
@@ -59,8 +90,14 @@ def watch(args, record, processes, workers):
             return
 
 
-def train_all(args, record, workers):
-    threads = [threading.Thread(target=train, args=[args, record, it], daemon=True) for it in workers]
+def train_all(args, record, processes, workers):
+    def train_one(worker):
+        try:
+            sum_up(args, record, processes, worker) if args.checksums else train(args, record, worker)
+        except Exception as error:
+            record.write("failure", message=f"the trainer of {worker} failed: {error!r}")
+
+    threads = [threading.Thread(target=train_one, args=[it], daemon=True) for it in workers]
     for thread in threads:
         thread.start()
     for thread in threads:
@@ -69,13 +106,23 @@ def train_all(args, record, workers):
 
 
 def train(args, record, worker):
-    try:
-        trainer = Trainer(args.dir / worker / "worker.sock", record, discard=args.discard)
-        if args.train_s is None:
-            for epoch in range(args.epochs - 1):
-                trainer.receive(epoch)
-            trainer.train(args.epochs - 1)
-        else:
-            trainer.follow_job(0, args.epochs - 1, args.train_s)
-    except Exception as error:
-        record.write("failure", message=f"the trainer of {worker} failed: {error!r}")
+    trainer = Trainer(args.dir / worker / "worker.sock", record, discard=args.discard)
+    if args.train_s is None:
+        for epoch in range(args.epochs - 1):
+            trainer.receive(epoch)
+        trainer.train(args.epochs - 1)
+    else:
+        trainer.follow_job(0, args.epochs - 1, args.train_s)
+
+
+def sum_up(args: Namespace, record: SentRecord, processes: Processes, worker: str) -> None:
+    """Reads each epoch in a process of its own, since threads would share one core."""
+    number, socket = int(worker.removeprefix("w")), args.dir / worker / "worker.sock"
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        for epoch in range(args.epochs):
+            if args.replace_after_s is not None and number == epoch * args.workers // args.epochs:
+                time.sleep(args.replace_after_s)
+                processes.replace(worker)
+                record.write("replaced", worker=worker, epoch=epoch)
+            read = pool.apply(checksums.read_slice, [socket, args.corpus, epoch, (number, args.workers)])
+            record.write("summed", worker=worker, **read)

@@ -10,7 +10,7 @@ from tests.faults import checker
 from tests.faults.observe import StatusRecorder
 from tests.faults.trainer import Record
 
-from . import figures, nodes
+from . import checksums, figures, nodes
 from .records import Collector
 
 LOOK_EVERY_S = 1
@@ -41,6 +41,8 @@ def run(args):
     lines = checker.read_lines(folder.glob("*.jsonl"))
     if operator.status:
         print(figures.describe(args, operator.status, lines), flush=True)
+    if args.checksums:
+        return checksums.report(lines, args.corpus, args.workers, args.epochs)
     listing = {key: it for line in lines if line["kind"] == "listing" for key, it in line["samples"].items()}
     return checker.report(checker.Checker(lines, listing or None, skew_s=args.skew_s))
 
