@@ -17,6 +17,17 @@ The others wait for it in an all-reduce. Nor can they simply ask too: the old sl
 The price is disk outside the worker's budget, and a pause while the copy is made. Four ranks with 10,000 documents each (log-normal, sigma 1, mean 1 kB, `pack(2048, 8)`) copied 0 to 464 samples at each of five turns,
 in at most 19 ms, on a debug build. Drift by chance grows with the root of the samples read. A rank that is slower for good comes to copy whole shares; if that turns out to be common, weights for slices are the cure, and a second lease is not.
 
+### Within the disk's budget
+
+The copy first went to `$TMPDIR`, which may be the worker's disk, and nothing counted it against `--disk`.
+
+| option | verdict |
+|---|---|
+| The worker lends room from its budget | Not built. Its file is full just when the loan is needed, with the next slice and side information, so it would have to cut and refetch while all ranks wait. At `--spare 0` it has nothing to lend. |
+| **A file in memory, up to a quarter of the machine's** | Built. Drift by chance is small: the 464 samples above. A rank that needs more raises on all ranks, and names `spill_dir=`, by which the user grants disk. |
+
+So a rank that is slower for good, on a machine whose slice is over a quarter of its memory, raises before it is a whole epoch behind, also under `"skip"`.
+
 A checkpoint from while ranks are in two epochs asks for the earlier one again. With 16 workers under `ring` and 5% of that epoch left, in passes of the link, where an ordinary epoch takes 0.16:
 
 | | the earlier epoch | the later one | the one after |

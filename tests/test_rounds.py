@@ -54,6 +54,17 @@ def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
     assert passes(cluster, training, range(1, 2))[0] < 0.85
 
 
+@pytest.mark.parametrize("processes", [0, 4])
+def test_batches_may_be_larger_than_the_disk(up, tmp_path, processes):
+    corpus = write_corpus(tmp_path / "few", samples=397)
+    cluster = up(1, "--readers", 2, "--rounds", 16, "--spare", 0, corpus=tmp_path / "few")
+    dataset = Dataset(cluster.socket("w0"), tail="uneven")
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        loader = DataLoader(dataset, batch_size=100, num_workers=processes, collate_fn=list)
+        assert sorted(item for batch in loader for item in batch) == sorted(corpus.items())
+
+
 def test_a_stream_reads_from_a_disk_of_a_few_samples(up, tmp_path):
     corpus = write_corpus(tmp_path / "few", samples=97)
     cluster = up(1, "--readers", 2, "--rounds", 8, "--spare", 0, corpus=tmp_path / "few")

@@ -2,9 +2,10 @@
 
 import json
 import random
+import tempfile
 import time
 from collections import Counter
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice, takewhile
 from threading import Thread
@@ -15,7 +16,7 @@ import torch.distributed as dist
 import reshuffle
 from cluster import wait_until
 from reshuffle import _progress
-from reshuffle.torch._stream import laggards
+from reshuffle.torch._stream import laggards, share
 from streams import BUCKET, PACK, PLACES, flat, open_stream, slice_keys, tokens_of, train, write_documents
 from test_dataset import run_group
 from wrappers import ahead
@@ -247,6 +248,30 @@ def lose_the_spill_folder(folder, rank, socket):
 
 def test_a_rank_that_cannot_set_its_rest_aside_tells_those_who_wait(up, tmp_path):
     on_ranks(up(2), ["w0", "w1"], partial(lose_the_spill_folder, tmp_path))
+
+
+def run_an_epoch_ahead(rank, socket):
+    """Rank 1 has nearly all of epoch 0 to keep."""
+    tempfile.tempdir = "/no/such/folder"
+    refusal = pytest.raises(reshuffle.Error, match=r"in memory.*spill_dir")
+    for has_room in True, False:
+        share.MEMORY_FRACTION *= has_room
+        batches = iter(open_stream(socket, transform=lambda key, _: key))
+        keys = [next(batches)]
+        for turn in range(2):
+            if turn == rank:
+                with nullcontext() if has_room else refusal:
+                    keys += islice(batches, 79)
+            dist.barrier()
+        if has_room:
+            kept = keys
+    return kept
+
+
+def test_a_rank_keeps_its_rest_on_no_disk_and_in_bounded_memory(up):
+    cluster = up(2)
+    keys = on_ranks(cluster, cluster.workers, run_an_epoch_ahead)
+    assert keys == [flat(own)[:80] for own in shares(cluster, cluster.workers, 2)]
 
 
 def test_a_loop_that_waits_for_ranks_with_batches_left_is_told_why(up, monkeypatch, caplog):

@@ -236,9 +236,12 @@ impl Slice {
 
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
+    ///
+    /// With no positions, it says that discards will follow.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
         let checked = positions.into_iter().map(|position| self.check(position).map(|()| position as u32));
-        for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
+        let checked = checked.collect::<Result<Vec<_>, _>>()?;
+        for batch in checked.chunks(POSITIONS_PER_DISCARD).chain(checked.is_empty().then_some(&[][..])) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
             if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait)

@@ -10,7 +10,6 @@ import weakref
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
-from itertools import chain
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import torch.distributed as dist
@@ -511,7 +510,7 @@ class Dataset(WorkerDataset[T]):
         others = self._group, bool(ranks.by_worker), self._socket, part.lease, ranks.local_rank
         self._checks.start(Turn(self._generation, part.epoch, length, counts, *others))
         if self._discards:
-            self._discards.add(part, self._positions(part, start).never_read_from(start))
+            self._discards.begin(part, self._positions(part, start).never_read_from(start))
 
     def _current(self) -> tuple[Slice, int]:
         """This epoch's slice, and how many of the rank's samples a resume skips."""
@@ -568,9 +567,11 @@ class Dataset(WorkerDataset[T]):
         self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
         # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items = self._checked_items(chain.from_iterable(part._read_in_runs(positions)))
-        if self._discards:
-            self._discards.add(part, own.read_once(positions))
+        items: list[T] = []
+        for pairs in part._read_in_runs(positions):
+            items += self._checked_items(pairs)
+            if self._discards:  # at once, since with rounds a batch may be larger than the disk
+                self._discards.add(part, own.read_once(positions[len(items) - len(pairs) : len(items)]))
         return items
 
     def _division(self, part: Slice) -> Division:

@@ -18,6 +18,11 @@ class Discards:
         self._lease = 0
         self._unsent: list[int] = []
 
+    def begin(self, part: Slice, unwanted: Iterable[int]) -> None:
+        """With rounds, the worker must know that discards will come: first batches may overfill its disk."""
+        part._native.discard([])
+        self.add(part, unwanted)
+
     def add(self, part: Slice, positions: Iterable[int]) -> None:
         unsent = self._unsent if part.lease == self._lease else []
         rest = iter(positions)

@@ -47,6 +47,8 @@ pub struct Discards {
     repeats: Arc<Repeats>,
     /// The least position that trainers have discarded since this process began.
     least_heard: Option<usize>,
+    /// The last lease for which trainers have sent a discard, even of nothing.
+    announced: Option<Lease>,
 }
 
 impl Discards {
@@ -67,7 +69,8 @@ impl Discards {
         }
         let positions = if self.saved.lease == lease { self.saved.positions.clone() } else { 0..0 };
         let saved = SavedDiscards { lease, positions: positions.clone() };
-        *self = Self { saved, discarded_in: vec![0; slice.len()], pass: 1, repeats, ..Self::default() };
+        let (discarded_in, announced) = (vec![0; slice.len()], self.announced);
+        *self = Self { saved, discarded_in, pass: 1, repeats, announced, ..Self::default() };
         for position in positions.take(slice.len()) {
             self.add(position as usize, slice, cache);
         }
@@ -79,8 +82,13 @@ impl Discards {
         self.least_heard.unwrap_or(0)
     }
 
+    /// Trainers say that they discard as they read, though their first batches may not fit on the disk.
+    pub fn announce(&mut self, lease: Lease) {
+        self.announced = Some(lease);
+    }
+
     pub fn has_heard_any(&self) -> bool {
-        self.least_heard.is_some()
+        self.announced == Some(self.saved.lease)
     }
 
     /// Whether the sample has been discarded wherever the slice has it again.

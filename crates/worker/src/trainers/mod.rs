@@ -202,6 +202,9 @@ impl TrainerSessions {
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
         let is_current = state.leased().is_some_and(|(_, current)| current == lease);
+        if is_current {
+            self.discards.announce(lease);
+        }
         if state
             .just_released()
             .is_some_and(|plan| is_current && self.early_discards.len() < plan.samples.len())

@@ -21,7 +21,7 @@ from reshuffle.torch._ranks import MembershipWatch
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree
-from reshuffle.torch._stream.share import Sample, Share
+from reshuffle.torch._stream.share import Room, Sample, Share
 from reshuffle.torch._stream.state import END, Position, Rest, digest
 
 # The samples last read stay in memory, for a new iterator that goes back across an epoch's end.
@@ -62,7 +62,8 @@ class Epochs:
         """Those of the latest epoch."""
         self.digests = dict(start.position.members)
         """Of each epoch's members."""
-        self._dataset, self._start, self._board, self._spill_dir = dataset, start, board, spill_dir
+        self._dataset, self._start, self._board = dataset, start, board
+        self._room = Room(spill_dir, dataset._ranks.local_ranks)
         self._alarm = Alarm(board, start.rank, self.pace) if board and not skips else None
         self._recent = _Recent()
         self._changed = threading.Condition()
@@ -160,7 +161,7 @@ class Epochs:
                 if is_behind:
                     share.close()
                 else:
-                    share.set_aside(self._spill_dir)
+                    share.set_aside(self._room)
                 share = self._open(epoch)
                 self._publish(share)
         except BaseException as error:

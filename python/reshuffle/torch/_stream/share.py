@@ -1,13 +1,18 @@
 """One rank's samples of one epoch. They stay readable after the machine has given up its slice."""
 
+import math
 import os
 import pickle
 import tempfile
 import threading
+import weakref
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
+from pathlib import Path
+from typing import BinaryIO
 
 from reshuffle import Slice, Unreadable
 from reshuffle.torch._discards import Discards
@@ -20,6 +25,42 @@ Sample = tuple[int, str, bytes]
 # A chunk is what is read in one go, and sent to a loader process in one message.
 CHUNK_SAMPLES = 64
 CHUNK_BYTES = 2**20
+# How much of a machine's memory its ranks may fill with the rests of epochs.
+MEMORY_FRACTION = 0.25
+
+
+class Room:
+    """Where one rank keeps the rests of its epochs. It uses no disk unless the program has named a folder."""
+
+    def __init__(self, folder: str | None, local_ranks: int) -> None:
+        self.folder = folder
+        self.spills: weakref.WeakSet[_Spill] = weakref.WeakSet()
+        self.most_bytes = math.inf if folder else MEMORY_FRACTION * _memory_bytes() / local_ranks
+
+    def new_file(self) -> BinaryIO:
+        """It has no name, so a crash leaves nothing."""
+        if self.folder:
+            return tempfile.TemporaryFile(dir=self.folder, buffering=0)
+        return open(os.memfd_create("reshuffle-rest"), "r+b", buffering=0)
+
+    def kept_bytes(self) -> int:
+        return sum(it.size for it in self.spills)
+
+    def failure(self, cause: object) -> Unreadable:
+        return Unreadable(
+            f"this rank cannot keep the rest of its epoch in {self.folder or 'memory'} while others go on to "
+            f"the next ({cause}); give Stream a spill_dir= on a sound disk with room, and resume from a "
+            "checkpoint. If it is slower for good, give all machines equal ranks and batches"
+        )
+
+
+def _memory_bytes() -> int:
+    """The machine's, or its container's limit."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        with suppress(OSError, ValueError):
+            limits.append(int(Path("/sys/fs/cgroup", name).read_text()))
+    return min(limits)
 
 
 class Share:
@@ -36,11 +77,11 @@ class Share:
         self._places = self.cells.cells if self.cells else range(len(part))[turns]
         self._first_unread = first_needed
         self._discards = Discards() if discards else None
-        # With rounds, a worker whose disk is smaller than a chunk must hear at once that this rank discards.
-        self._chunk_samples = 1
         self._lock = threading.Lock()
         recognised = self._recognise(part, rest) if rest.done or rest.used_tokens else []
-        self._discard(part, chain(self.not_done(range(min(first_needed, len(self._places)))), recognised))
+        if self._discards:
+            passed = chain(self.not_done(range(min(first_needed, len(self._places)))), recognised)
+            self._discards.begin(part, map(self._position, passed))
         self._done.update(recognised)
 
     def fingerprint(self, sample: Sample) -> int:
@@ -58,12 +99,12 @@ class Share:
         with self._lock:
             return self._read_chunk(indices)
 
-    def set_aside(self, folder: str | None) -> None:
+    def set_aside(self, room: Room) -> None:
         """Copies the unread samples out of the slice, which may then be given up."""
         with self._lock:
             if self._part is not None and self._first_unread < len(self._places):
                 unread = self.indices_from(self._first_unread)
-                self._spill = _Spill(folder, self._first_unread)
+                self._spill = _Spill(room, self._first_unread)
                 while chunk := self._read_chunk(unread):
                     self._spill.add([it for it in chunk if not isinstance(it, int)])
             self._part = None
@@ -87,12 +128,12 @@ class Share:
             chunk.append(sample or index)
             read.append(index)
             size += len(sample[2]) if sample else 0
-            if len(chunk) == self._chunk_samples or size >= CHUNK_BYTES:
+            if len(chunk) == CHUNK_SAMPLES or size >= CHUNK_BYTES:
                 break
-        self._chunk_samples = CHUNK_SAMPLES
         if part is not None and read:
             self._first_unread = max(self._first_unread, read[-1] + 1)
-            self._discard(part, read)
+            if self._discards:
+                self._discards.add(part, map(self._position, read))
         return chunk
 
     def _recognise(self, part: Slice, rest: Rest) -> list[int]:
@@ -109,37 +150,38 @@ class Share:
     def _position(self, index: int) -> int:
         return self.cells.table.position(self._places[index]) if self.cells else self._places[index]
 
-    def _discard(self, part: Slice, indices: Iterable[int]) -> None:
-        if self._discards:
-            self._discards.add(part, map(self._position, indices))
-
 
 class _Spill:
-    """Samples in a file with no name, so that a crash leaves nothing. Each is checked when it is read."""
+    """Samples in a file of a `Room`. Each is checked when it is read."""
 
-    def __init__(self, folder: str | None, first_index: int) -> None:
-        self._folder, self._first_index = folder or tempfile.gettempdir(), first_index
+    def __init__(self, room: Room, first_index: int) -> None:
+        self._room, self._first_index = room, first_index
         # A record is a pickled sample. An index that was left out has an empty one.
         self._offsets, self._checksums = array("Q", [0]), array("I")
         try:
-            self._file = tempfile.TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
+            self._file = room.new_file()
         except OSError as error:
-            raise self._failure(str(error)) from error
+            raise room.failure(error) from error
+        self.size = 0
+        room.spills.add(self)
 
     def add(self, samples: list[Sample]) -> None:
         records: list[bytes] = []
         for sample in samples:
             records += [b""] * (sample[0] - self._first_index - len(self._checksums) - len(records))
             records.append(pickle.dumps(sample))
-        unwritten = memoryview(b"".join(records))
+        room, unwritten = self._room, memoryview(b"".join(records))
+        if room.kept_bytes() + len(unwritten) > room.most_bytes:
+            raise room.failure(f"it would take over {room.most_bytes:,.0f} bytes")
         try:
             while unwritten:
                 unwritten = unwritten[self._file.write(unwritten) :]
         except OSError as error:
-            raise self._failure(str(error)) from error
+            raise room.failure(error) from error
         for record in records:
             self._offsets.append(self._offsets[-1] + len(record))
             self._checksums.append(zlib.crc32(record))
+        self.size = self._offsets[-1]
 
     def read(self, index: int) -> Sample | None:
         if (number := index - self._first_index) < 0:
@@ -147,7 +189,7 @@ class _Spill:
         start, end = self._offsets[number : number + 2]
         record = os.pread(self._file.fileno(), end - start, start)
         if zlib.crc32(record) != self._checksums[number]:
-            raise self._failure("a sample has changed there")
+            raise self._room.failure("a sample has changed there")
         sample: Sample = pickle.loads(record)
         return sample
 
@@ -155,9 +197,3 @@ class _Spill:
         # A loader process may have inherited the file, and would keep its room.
         self._file.truncate(0)
         self._file.close()
-
-    def _failure(self, cause: str) -> Unreadable:
-        return Unreadable(
-            f"this rank cannot keep the rest of its epoch in {self._folder} while others go on to the next "
-            f"({cause}); give Stream a spill_dir= on a sound disk with room, and resume from a checkpoint"
-        )

@@ -36,8 +36,8 @@ class Stream:
         num_workers: How many processes run the dataset's transform. The batches do not depend on it.
         laggards: What happens to a rank that falls a whole epoch behind. "raise" raises `FellBehind`.
             "skip" leaves out the rest of its epoch; every rank must then take equally many batches.
-        spill_dir: Where a rank keeps the rest of its epoch once another has begun the next. By default it is
-            the folder for temporary files.
+        spill_dir: Where a rank keeps the rest of its epoch once another has begun the next. By default that
+            is in memory, of which a machine's ranks use at most a quarter.
     """
 
     _gathered: State | None
@@ -52,6 +52,8 @@ class Stream:
         # Lets ranks whose rates differ for good train on. Off, since the slow ones then lose samples. Turn it
         # on if machines have unequal ranks or batches. See journal/ranks-in-neighbouring-epochs.md.
         laggards: Literal["raise", "skip"] = "raise",
+        # Holds rests that are too large for memory. Off, since it takes disk beyond the worker's `--disk`.
+        # Turn it on if a rank raises for want of room. See journal/ranks-in-neighbouring-epochs.md.
         spill_dir: str | os.PathLike[str] | None = None,
     ) -> None:
         _check_arguments(dataset, stages, num_workers, laggards, spill_dir)
