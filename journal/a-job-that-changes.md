@@ -18,6 +18,25 @@ Additions, removals and the order are in the settings, but not in the job's id. 
 - **An addition that is overruled frees its ids for the next.** A worker from the lost history would then hold sound samples under wrong ids. It notes, in the same save as the record, that it has seen additions vanish, and from then on drops added samples whenever the additions change or it restarts.
 - Two caches were keyed by the membership alone, and plain streams went by ranges of ids. Until those knew of changes, the epoch of an addition cost 0.9 passes in place of under 0.35, and a stream waited for ever for a dropped sample.
 
+## The epoch in which samples are dropped
+
+A release's slices were fixed, so trainers that restarted within the epoch of a drop were handed the dropped samples again. Three designs, in the order tried:
+
+| design | what was wrong |
+|---|---|
+| release the epoch again if every worker has restarted | It guessed that the trainers had restarted too. Workers served the old release for half a second before the new master overruled it. Once that was mended, trainers that restarted beside others that read on waited for ever. And trainers that restarted on running nodes still got the samples |
+| release it again whenever a trainer asks again | Not built. A release needs every rank to ask, so one rank that restarts alone would hang in the same way |
+| **keep the release, and leave the samples out of what is handed over** | No ballot and no barrier, so nothing can wait for anybody |
+
+The worker says which cells of the slice each later drop has emptied, and the client hides them. The number of those drops is part of the slice's lease, so a loader process reopens just what its parent has.
+
+Ranks may then hold different editions of one release: one has restarted, or a drop fell between two ranks' requests. With the tables of a new release that would hang DDP, since `tail="drop"` ends an epoch by its holes, and would move samples between a machine's ranks, which take turns.
+So **ranks divide by the release's table, and only then pass over the dropped.** Under `"uneven"` they divide as if nothing had ever been dropped, which also lets a count of samples be carried across a drop. That state used to be refused.
+
+- `corpus drop` exits once the ballot has passed, which a worker hears a moment later. A worker that has voted for a drop therefore hands out no slice until it knows the outcome.
+- A worker that is cut off from the master while the ballot passes cannot know of it, and serves the old slice until it is back. The alternative is to serve nothing without a master.
+- A launch still releases the epoch again. It is the operator's word that all trainers are new, and it gets the bytes off the disks in a job of one long epoch.
+
 ## A second job
 
 **Nodes count the layout's epochs, and the offset is applied at the trainers' socket.** A second job's epoch 0 is then simply the next epoch, which has often been prefetched. With the offset inside the planner, the last release would have had to be epoch -1.

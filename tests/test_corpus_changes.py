@@ -1,6 +1,5 @@
 """`reshuffle corpus add` and `drop`, in mid-job."""
 
-import contextlib
 import json
 import random
 import shutil
@@ -110,10 +109,8 @@ def test_one_trainer_may_restart_after_a_drop_and_a_restart_of_every_worker(up, 
         job.restart(name)
     wait_until(lambda: job.status()["term"] > 1, "the master leads again")
     assert list(held["w0"]) == [corpus[key] for key in keys["w0"]]
-    again = None
-    with reshuffle.connect(job.socket("w1")) as worker, contextlib.suppress(reshuffle.Timeout):
-        again = list(worker.epoch(0, timeout=10).keys)
-    assert again == keys["w1"]
+    with reshuffle.connect(job.socket("w1")) as worker:
+        assert list(worker.epoch(0, timeout=10).keys) == keys["w1"]
 
 
 def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):

@@ -185,7 +185,7 @@ def test_a_resume_after_a_drop_leaves_out_just_the_dropped_samples(up, corpus):
     streamed = list(islice(stream, len(corpus) - 1))
     stream.commit(100, ahead=True)
     stream.close()
-    dataset = Dataset(cluster.socket("w0"), tail="uneven")
+    dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda *item: item)
     dataset.set_epoch(0)
     by_samples = dataset.state_dict(consumed=100)
 
@@ -195,8 +195,8 @@ def test_a_resume_after_a_drop_leaves_out_just_the_dropped_samples(up, corpus):
     rest = [key for key in streamed[100:] if key not in dropped]
     assert list(islice(stream, len(rest))) == rest
     dataset.set_epoch(0)
-    with pytest.raises(reshuffle.StateMismatch, match="corpus drop"):
-        dataset.load_state_dict(by_samples)
+    dataset.load_state_dict(by_samples)
+    assert [dataset[index][0] for index in range(len(rest))] == rest
 
 
 def test_a_loader_follows_a_corpus_that_grows_and_its_state_stays_valid(up, corpus, tmp_path):

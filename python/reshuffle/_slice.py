@@ -174,7 +174,10 @@ class Slice(Samples):
 
     @cached_property
     def _table(self) -> StepTable | None:
-        return StepTable(*fields) if (fields := self._native.steps) else None
+        if not (fields := self._native.steps):
+            return None
+        released, later = self._native.dropped
+        return StepTable(*fields, drops=released).after(later)
 
     @property
     def corpus_samples(self) -> int:

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from itertools import chain
 
 
 class Gaps:
@@ -28,8 +29,9 @@ class StepTable:
         first_step: Where the slice begins.
         end_step: How many steps the whole epoch has.
         holes: The cells with no sample, in order. Those before `first_step` are listed too.
-        most_holes: The most that any reader of the job has in the epoch.
+        most_holes: The most that any reader of the job had when the epoch was released.
         all_holes: Those of all readers together.
+        drops: For each `corpus drop` in turn, the holes that it has made.
     """
 
     def __init__(
@@ -41,11 +43,37 @@ class StepTable:
         holes: Sequence[int],
         most_holes: int,
         all_holes: int,
+        drops: Sequence[Sequence[int]] = (),
     ) -> None:
         self.job_readers, self.readers, self.steps = job_readers, readers, range(first_step, end_step)
         self.holes, self.most_holes, self.all_holes = holes, most_holes, all_holes
         self.cells = range(first_step * len(readers), end_step * len(readers))
         self._holes = Gaps([it - self.cells.start for it in holes if it in self.cells])
+        self.drops, self.released = drops, self
+        """Before the drops that came after the release. All ranks agree on it, whenever they have asked."""
+
+    def after(self, drops: Sequence[Sequence[int]]) -> "StepTable":
+        """The same release with these drops too."""
+        if not drops:
+            return self
+        table = self._with(sorted(chain(self.holes, *drops)), [*self.drops, *drops])
+        table.released = self
+        return table
+
+    def as_of(self, drops: int) -> "StepTable":
+        """With only the first so many drops."""
+        if drops >= len(self.drops):
+            return self
+        return self._with(sorted(set(self.holes).difference(*self.drops[drops:])), self.drops[:drops])
+
+    def emptied_since(self, earlier: "StepTable") -> list[int]:
+        """The positions in an earlier form of this table whose samples have been dropped since, in order."""
+        cells = chain.from_iterable(self.drops[len(earlier.drops) :])
+        return sorted(earlier.position(it) for it in cells if it in self.cells)
+
+    def _with(self, holes: Sequence[int], drops: Sequence[Sequence[int]]) -> "StepTable":
+        steps, counts = (self.steps.start, self.steps.stop), (self.most_holes, self.all_holes)
+        return StepTable(self.job_readers, self.readers, *steps, holes, *counts, drops)
 
     def step(self, position: int) -> int:
         return self.cells[self._holes.other(position)] // len(self.readers)

@@ -12,12 +12,15 @@ use std::{
 use reshuffle_list::ListEntry;
 use reshuffle_plan::{
     Epoch, JobId, Membership,
-    grid::StepTable,
+    grid::{DroppedCells, StepTable},
     hash::{self, hash_each},
 };
-use reshuffle_wire::local::{Entry, Lease, Request, Response, RestHeader, SliceHeader, ValidationRequest};
+use reshuffle_wire::local::{
+    Entry, Lease, Refusal, Request, Response, RestHeader, SliceHeader, ValidationRequest,
+};
 
 use crate::{
+    edition::Edition,
     error::ClientError,
     exchange::Exchange,
     files::OpenFiles,
@@ -45,6 +48,7 @@ const POSITIONS_PER_DISCARD: usize = 16_384;
 pub struct Slice {
     socket: PathBuf,
     pub(crate) header: SliceHeader,
+    edition: Edition,
     lists: Lists,
     files: OpenFiles,
 }
@@ -53,21 +57,34 @@ impl Slice {
     /// How long a read waits for a sample to arrive or be repaired, or for its worker to come back.
     pub const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
-    /// The slice that another process was given, without asking for any epoch.
+    /// The slice that another process was given, without asking for any epoch. `later_drops` is the length of its
+    /// [`DroppedCells::later`].
     pub fn reopen(
         socket: &Path,
         lease: Lease,
+        later_drops: usize,
         timeout: Option<Duration>,
         on_wait: OnWait,
     ) -> Result<Self, ClientError> {
         let exchange = Exchange::new(socket, "the slice".into(), timeout, on_wait);
-        Self::request(socket, exchange, &Request::Reopen { lease })
+        let mut slice = Self::request(socket, exchange, &Request::Reopen { lease })?;
+        if slice.header.dropped.later.len() < later_drops {
+            return Err(Refusal::Expired.into());
+        }
+        slice.header.dropped.later.truncate(later_drops);
+        slice.edition = Edition::of(&slice.header);
+        Ok(slice)
     }
 
     pub(crate) fn request(socket: &Path, mut exchange: Exchange, ask: &Request) -> Result<Self, ClientError> {
         let Response::Slice(header) = exchange.ask(ask)? else { return Err(exchange.protocol_error()) };
-        let slice =
-            Self { socket: socket.into(), header, lists: Lists::default(), files: OpenFiles::default() };
+        let slice = Self {
+            socket: socket.into(),
+            edition: Edition::of(&header),
+            header,
+            lists: Lists::default(),
+            files: OpenFiles::default(),
+        };
         slice.take_list(&mut exchange).map(|()| slice)
     }
 
@@ -76,7 +93,7 @@ impl Slice {
     }
 
     pub fn len(&self) -> usize {
-        self.header.count as usize
+        self.edition.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -112,7 +129,12 @@ impl Slice {
         self.header.rest.as_ref()
     }
 
-    /// Present for the training slice of a job with readers.
+    /// The cells of [`Self::steps`] whose samples were dropped. This slice has none of them.
+    pub fn dropped(&self) -> &DroppedCells {
+        &self.header.dropped
+    }
+
+    /// Present for the training slice of a job with readers. It is the release's, so later drops are no holes in it.
     pub fn steps(&self) -> Option<&StepTable> {
         self.header.steps.as_ref()
     }
@@ -237,8 +259,10 @@ impl Slice {
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
-        let checked = positions.into_iter().map(|position| self.check(position).map(|()| position as u32));
-        for batch in checked.collect::<Result<Vec<_>, _>>()?.chunks(POSITIONS_PER_DISCARD) {
+        let checked = positions.into_iter().map(|position| self.check(position).map(|()| position));
+        let checked = checked.collect::<Result<Vec<_>, _>>()?;
+        let released = checked.into_iter().flat_map(|position| self.edition.with_those_left_out(position));
+        for batch in Vec::from_iter(released.map(|it| it as u32)).chunks(POSITIONS_PER_DISCARD) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
             if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait)
@@ -272,38 +296,39 @@ impl Slice {
     fn listed(&self, position: usize) -> Result<Option<ListEntry<'_>>, ClientError> {
         self.check(position)?;
         self.lists
-            .get(position)
+            .get(self.edition.in_release(position))
             .map_err(|cause| ClientError::Unmappable { socket: self.socket.clone(), cause })
     }
 
     /// Waits for the sample if it is not in the list yet.
     fn entry(&self, position: usize, on_wait: OnWait) -> Result<ListEntry<'_>, ClientError> {
-        self.entry_by(Request::Await { lease: self.lease(), position: position as u32 }, position, on_wait)
+        self.entry_by(|lease, position| Request::Await { lease, position }, position, on_wait)
     }
 
     /// As [`Self::entry`], for a sample that may never be read.
     fn named(&self, position: usize, on_wait: OnWait) -> Result<ListEntry<'_>, ClientError> {
-        self.entry_by(Request::Name { lease: self.lease(), position: position as u32 }, position, on_wait)
+        self.entry_by(|lease, position| Request::Name { lease, position }, position, on_wait)
     }
 
     fn entry_by(
         &self,
-        request: Request,
+        request: fn(Lease, u32) -> Request,
         position: usize,
         on_wait: OnWait,
     ) -> Result<ListEntry<'_>, ClientError> {
         if let Some(entry) = self.listed(position)? {
             return Ok(entry);
         }
+        let released = self.edition.in_release(position);
         let goal = format!("sample {position} of epoch {}", self.epoch());
         let mut exchange = Exchange::new(&self.socket, goal, Some(Self::READ_TIMEOUT), on_wait);
-        let request = self.in_validation(position).unwrap_or(request);
+        let request = self.in_validation(position).unwrap_or(request(self.lease(), released as u32));
         let (Response::Listed(entry) | Response::Located(entry)) = exchange.ask(&request)? else {
             return Err(exchange.protocol_error());
         };
         self.take_list(&mut exchange)?;
         if self.listed(position)?.is_none() {
-            self.lists.add_unlisted(position, self.len(), entry);
+            self.lists.add_unlisted(released, self.header.count as usize, entry);
         }
         self.listed(position)?.ok_or_else(|| exchange.protocol_error())
     }
@@ -324,9 +349,10 @@ impl Slice {
 
     /// Asks the worker where a good copy lies, which it fetches if need be.
     fn locate(&self, position: usize, exchange: &mut Exchange) -> Result<Vec<Extent>, ClientError> {
-        let request = self
-            .in_validation(position)
-            .unwrap_or(Request::Locate { lease: self.lease(), position: position as u32 });
+        let request = self.in_validation(position).unwrap_or(Request::Locate {
+            lease: self.lease(),
+            position: self.edition.in_release(position) as u32,
+        });
         let Response::Located(Entry { extents: Some(extents), .. }) = exchange.ask(&request)? else {
             return Err(exchange.protocol_error());
         };

@@ -84,6 +84,7 @@ impl Machine {
             changed_samples: 0,
             rest: None,
             steps: None,
+            dropped: Default::default(),
             data_file: self.path("data"),
             lease_file: self.path("lease"),
         };

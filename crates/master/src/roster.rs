@@ -48,7 +48,10 @@ pub fn evicting(old: &Roster, silent: Vec<String>) -> Option<Roster> {
 
 pub fn launched(decided: &Decisions, id: LaunchId, members: &Membership) -> Roster {
     let has_other_members = decided.release.as_ref().is_some_and(|release| {
-        release.members != *members || decided.spec.grid.is_some() && decided.roster.launch.overrules(release)
+        release.members != *members
+            || decided.spec.grid.is_some() && decided.roster.launch.overrules(release)
+            // All of its trainers are new, so the epoch can be released again, and the dropped samples erased.
+            || decided.spec.has_dropped_since(release.serial)
     });
     let (evicted, joinings) = Default::default();
     let launch = EffectiveLaunch { id, after_serial: decided.serial(), has_other_members };
@@ -62,13 +65,13 @@ pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
 }
 
 /// For a job whose workers have all been started anew, perhaps to read in another order. Its new trainers must not be
-/// handed a release that was made in the old order, or with samples that have been dropped since.
+/// handed a release that was made in the old order.
 pub fn started_anew(mut decided: Decisions, order: Option<OrderKey>) -> Decisions {
     let (mut spec, serial) = (decided.spec.clone(), decided.serial());
     if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
-    if *decided.spec.as_of(serial) != spec {
+    if decided.spec != spec {
         let roster = &mut decided.roster;
         roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
         roster.version += 1;

@@ -120,14 +120,18 @@ type Item<'py> = (Bound<'py, PyString>, Bound<'py, PyBytes>);
 #[pymethods]
 impl Slice {
     #[staticmethod]
-    fn reopen(py: Python, socket: PathBuf, lease: u64) -> PyResult<Self> {
+    fn reopen(py: Python, socket: PathBuf, lease: u128) -> PyResult<Self> {
         let timeout = Some(client::Slice::READ_TIMEOUT);
-        blocking(py, None, |on_wait| client::Slice::reopen(&socket, Lease(lease), timeout, on_wait)).map(Self)
+        blocking(py, None, |on_wait| {
+            client::Slice::reopen(&socket, Lease(lease as u64), (lease >> 64) as usize, timeout, on_wait)
+        })
+        .map(Self)
     }
 
+    /// The release's lease, and above its 64 bits how many drops the slice has had since.
     #[getter]
-    fn lease(&self) -> u64 {
-        self.0.lease().0
+    fn lease(&self) -> u128 {
+        u128::from(self.0.lease().0) | (self.0.dropped().later.len() as u128) << 64
     }
 
     #[getter]
@@ -178,6 +182,12 @@ impl Slice {
             it.most_holes,
             it.all_holes,
         ))
+    }
+
+    /// For each drop before the release, and for each since: the cells that it has emptied.
+    #[getter]
+    fn dropped(&self) -> (&[Vec<u64>], &[Vec<u64>]) {
+        (&self.0.dropped().released, &self.0.dropped().later)
     }
 
     fn __len__(&self) -> usize {

@@ -10,7 +10,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use reshuffle_agreement::newtype;
-use reshuffle_plan::{Checkpoint, Classes, Epoch, JobId, Membership, Portion, grid::StepTable};
+use reshuffle_plan::{
+    Checkpoint, Classes, Epoch, JobId, Membership, Portion,
+    grid::{DroppedCells, StepTable},
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -151,6 +154,8 @@ pub struct SliceHeader {
     pub rest: Option<RestHeader>,
     /// Present for the training slice of a job with readers.
     pub steps: Option<StepTable>,
+    /// The count, the steps and the list are those of the release. Trainers leave out what has been dropped since.
+    pub dropped: DroppedCells,
     #[serde(with = "path_bytes")]
     pub data_file: PathBuf,
     #[serde(with = "path_bytes")]

@@ -36,7 +36,7 @@ pub struct EpochState {
     pub job: JobState,
     /// Of the record that the roster and the release are from.
     pub record_number: BallotNumber,
-    /// No trainer gets a slice while the release waits to be saved, or may yet be overruled.
+    /// No trainer gets a slice while the release waits to be saved, or a drop for its ballot to end.
     pub withholds_the_slice: bool,
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,

@@ -356,11 +356,11 @@ impl Worker {
         };
         self.record.save_if_due(now, record, cache.store(), pool);
         let state = self.state.as_mut()?;
-        // The ballot that takes this process in may overrule a release from before a change of the corpus.
-        let may_be_overruled = self.listed_by.is_none()
-            && state.is_member()
-            && *state.spec.as_of(state.job.serial()) != state.spec;
-        state.withholds_the_slice = may_be_overruled || !self.record.has_dealt_with(state.record_number);
+        // An operator may hear that a drop has passed before this worker does.
+        let awaits_a_drop = self.record.holder().record().is_some_and(|it| {
+            it.number > state.record_number && it.payload.spec.removals().len() > state.spec.removals().len()
+        });
+        state.withholds_the_slice = awaits_a_drop || !self.record.has_dealt_with(state.record_number);
         if !state.is_directed() {
             let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
             if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {

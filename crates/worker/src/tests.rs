@@ -71,8 +71,12 @@ fn spec() -> JobSpec {
 }
 
 fn disk_with_the_corpus() -> MemoryDisk {
+    disk_with_the_corpus_of(&spec())
+}
+
+fn disk_with_the_corpus_of(spec: &JobSpec) -> MemoryDisk {
     let disk = MemoryDisk::new();
-    let mut store = BlockingStore::open(Box::new(disk.clone()), spec().id(), "w0", 7).unwrap();
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec.id(), "w0", 7).unwrap();
     for sample in 0..SAMPLES {
         store.put(&Label::of(sample.into(), "key", &[1]), &[1]).unwrap();
     }

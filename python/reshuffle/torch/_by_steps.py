@@ -1,6 +1,9 @@
 """How a machine's ranks divide its slice in a job with readers. See journal/batches-by-step.md.
 
-Both ways have the methods of `RankPositions`. Their memory goes by the holes, and not by the slice.
+All three ways have the methods of `RankPositions`. Their memory goes by the holes, and not by the slice.
+
+A rank that asks for its slice after a `corpus drop` lacks samples that other ranks' slices may still have. So
+no drop since the release changes the number of steps, nor which rank any other sample goes to.
 """
 
 from bisect import bisect_left
@@ -19,15 +22,23 @@ class EqualShare:
 
     Ranks take turns through the cells. Each reader fills its holes with samples of its own, so the steps do
     not depend on the membership. Under "drop" those are its last, and the epoch ends so early that all can.
+    A sample that was dropped after the release is padded under either tail.
     """
 
     def __init__(self, table: StepTable, ranks: Ranks, tail: Tail) -> None:
-        self._table, self._pads = table, tail == "pad"
-        cells = max(len(table.cells) - (not self._pads) * table.most_holes * len(table.readers), 0)
+        self._table, pads = table, tail == "pad"
+        cells = max(len(table.cells) - (not pads) * table.most_holes * len(table.readers), 0)
         length = in_parts(cells, ranks.local_ranks, tail)
         self._turns = RankPositions(ranks.local_rank, ranks.local_ranks, cells, length)
-        self._fillers = dict(_next_samples(table) if self._pads else _last_samples(table))
+        moved = {} if pads else dict(_last_samples(table.released))
+        emptied = set(table.holes).difference(() if pads else table.released.holes)
+        # Each hole that repeats a sample, with that sample's cell.
+        self._padding = dict(
+            _next_samples(table, (it for it in table.holes if moved.get(it, it) in emptied), cells)
+        )
+        self._fillers = moved | self._padding
         self._filling = {table.position(it) for it in self._fillers.values() if it in table.cells}
+        self._read_again = set(map(table.position, self._padding.values()))
 
     def __len__(self) -> int:
         return len(self._turns)
@@ -51,15 +62,16 @@ class EqualShare:
         return [*map(self._in_cell, turns.dropped()), *unread[turns.local_rank :: turns.local_ranks]]
 
     def repeated(self) -> list[int]:
-        turns, holes = self._turns, [it - self._table.cells.start for it in self._fillers if self._pads]
+        turns, holes = self._turns, [it - self._table.cells.start for it in self._padding]
         own = [it for it in holes if it % turns.local_ranks == turns.local_rank]
         return list(map(self._in_cell, own + turns.repeated()))
 
     def is_read_once(self, position: int) -> bool:
-        return not (self._pads and position in self._filling) and self._turns.is_read_once(position)
+        return position not in self._read_again and self._turns.is_read_once(position)
 
     def read_once(self, positions: Sequence[int]) -> Iterable[int]:
-        return filter(self.is_read_once, positions) if self._pads else positions
+        may_repeat = self._read_again or len(self) * self._turns.local_ranks > self._turns.slice_samples
+        return filter(self.is_read_once, positions) if may_repeat else positions
 
     def never_read_from(self, start: int) -> Iterable[int]:
         skipped = map(self.position, range(min(start, len(self))))
@@ -68,6 +80,45 @@ class EqualShare:
     def _in_cell(self, number: int) -> int:
         cell = self._table.cells[number]
         return self._table.position(self._fillers.get(cell, cell))
+
+
+class UnevenShare:
+    """For a plain DataLoader under "uneven". Ranks take turns through the samples, the dropped included."""
+
+    def __init__(self, table: StepTable, ranks: Ranks) -> None:
+        whole = table.as_of(0)
+        emptied = table.emptied_since(whole)
+        self._turns = range(ranks.local_rank, whole.position(whole.cells.stop), ranks.local_ranks)
+        self._emptied = Gaps(emptied)
+        self._lost_turns = Gaps([self._turns.index(it) for it in emptied if it in self._turns])
+
+    def __len__(self) -> int:
+        return self._lost_turns.others_before(len(self._turns))
+
+    def position(self, index: int) -> int:
+        return self._emptied.others_before(self._turns[self._lost_turns.other(index)])
+
+    def positions(self, run: range) -> Sequence[int]:
+        return list(map(self.position, run))
+
+    def count_after(self, earlier: "UnevenShare", count: int) -> int:
+        """How many of the rank's first `count` samples are left, of those that it had before some drops."""
+        return self._lost_turns.others_before(earlier._lost_turns.other(count - 1) + 1) if count else 0
+
+    def dropped(self) -> list[int]:
+        return []
+
+    def repeated(self) -> list[int]:
+        return []
+
+    def is_read_once(self, _position: int) -> bool:
+        return True
+
+    def read_once(self, positions: Sequence[int]) -> Iterable[int]:
+        return positions
+
+    def never_read_from(self, start: int) -> Iterable[int]:
+        return map(self.position, range(min(start, len(self))))
 
 
 class GlobalBatches(NamedTuple):
@@ -79,11 +130,16 @@ class GlobalBatches(NamedTuple):
 class BatchShare:
     """For a batch sampler. A machine's ranks take turns through its samples of each global batch.
 
+    The turns are those of the release. A rank passes over a sample that has been dropped since, unless that
+    leaves it none in a batch: then it repeats the next one.
+
     Args:
         start: How many of the slice's steps come before the first batch. Indices count from there too.
     """
 
     def __init__(self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int) -> None:
+        emptied, self._samples = table.emptied_since(table.released), table.position(table.cells.stop)
+        self._emptied, self._is_emptied, table = Gaps(emptied), set(emptied), table.released
         self._table, self._ranks, self._start, self._pads = table, ranks, start, batches.tail == "pad"
         self._cells, self._width = (
             table.cells[start * len(table.readers) :],
@@ -103,9 +159,18 @@ class BatchShare:
                     "batch is the epoch's last"
                 )
             empty += range(batch * self._seats + len(self._own(size)), (batch + 1) * self._seats)
-        self._empty_seats = Gaps(empty)
+        self._stand_ins: list[int] = []
+        for batch in {(table.step(it) - table.steps.start - start) // batches.steps for it in emptied}:
+            if 0 <= batch < self.batches:
+                seats = range(batch * self._seats, batch * self._seats + len(self._own(self._size(batch))))
+                lost = [it for it in seats if self._in_seat(it) in self._is_emptied]
+                if len(lost) == len(seats):
+                    self._stand_ins.append(self._now(self._in_seat(lost.pop())))
+                empty += lost
+        self._empty_seats = Gaps(sorted(empty))
         last = self._positions(max(self.batches - 1, 0))
-        self._read_again = last[: self._size(self.batches - 1) - len(last)] if self.batches else range(0)
+        padding = last[: self._size(self.batches - 1) - len(last)] if self.batches else range(0)
+        self._read_again = {*self._left_of(padding), *self._stand_ins}
 
     def __len__(self) -> int:
         return self._start + self.samples_before(self.batches)
@@ -115,32 +180,49 @@ class BatchShare:
         return self._empty_seats.others_before(batch * self._seats)
 
     def position(self, index: int) -> int:
-        batch, seat = divmod(self._empty_seats.other(index - self._start), self._seats)
-        positions = self._positions(batch)
-        return positions[self._own(self._width)[seat] % len(positions)]
+        return self._now(self._in_seat(self._empty_seats.other(index - self._start)))
 
     def positions(self, run: range) -> Sequence[int]:
         batch, seat = divmod(self._empty_seats.other(run.start - self._start), self._seats)
         positions = self._positions(batch)[self._own(self._width)[seat] :: self._ranks.local_ranks]
-        return positions[: len(run)] if len(positions) >= len(run) else list(map(self.position, run))
+        is_one_run = len(positions) >= len(run) and not self._is_emptied
+        return positions[: len(run)] if is_one_run else list(map(self.position, run))
 
-    def dropped(self) -> range:
-        return self._positions(self.batches)[self._ranks.local_rank :: self._ranks.local_ranks]
+    def dropped(self) -> Sequence[int]:
+        return self._left_of(self._positions(self.batches)[self._ranks.local_rank :: self._ranks.local_ranks])
 
     def repeated(self) -> list[int]:
         if not self._read_again:
             return []
         last = self._positions(self.batches - 1)
-        return [last[it % len(last)] for it in self._own(self._size(self.batches - 1)) if it >= len(last)]
+        padding = [last[it % len(last)] for it in self._own(self._size(self.batches - 1)) if it >= len(last)]
+        return [*self._left_of(padding), *self._stand_ins]
 
     def is_read_once(self, position: int) -> bool:
         return position not in self._read_again
 
     def read_once(self, positions: Sequence[int]) -> Iterable[int]:
-        return filter(self.is_read_once, positions) if self._pads else positions
+        return filter(self.is_read_once, positions) if self._read_again else positions
 
     def never_read_from(self, _start: int) -> Iterable[int]:
-        return chain(self._own(self._table.position(self._cells.start)), self.dropped())
+        return chain(self._left_of(self._own(self._table.position(self._cells.start))), self.dropped())
+
+    # Below, positions are those of the release. `_now` and `_left_of` take them to the slice's.
+
+    def _now(self, position: int) -> int:
+        """A sample that has been dropped gives the next, or else the last."""
+        if not self._samples:
+            raise Error("all of this machine's samples of the epoch have been dropped; go on to the next")
+        return min(self._emptied.others_before(position), self._samples - 1)
+
+    def _left_of(self, positions: Sequence[int]) -> Sequence[int]:
+        if not self._is_emptied:
+            return positions
+        return [self._now(it) for it in positions if it not in self._is_emptied]
+
+    def _in_seat(self, seat: int) -> int:
+        positions = self._positions(seat // self._seats)
+        return positions[self._own(self._width)[seat % self._seats] % len(positions)]
 
     def _own(self, samples: int) -> range:
         return range(self._ranks.local_rank, samples, self._ranks.local_ranks)
@@ -175,10 +257,13 @@ def _last_samples(table: StepTable) -> Iterator[tuple[int, int]]:
         yield hole, last[hole % width]
 
 
-def _next_samples(table: StepTable) -> Iterator[tuple[int, int]]:
-    """Each hole, with the cell of its reader's next sample, or else its last, or else the slice's first."""
-    width, cells, holes = len(table.readers), table.cells, set(table.holes)
-    for hole in table.holes[bisect_left(table.holes, cells.start) :]:
+def _next_samples(table: StepTable, among: Iterable[int], count: int) -> Iterator[tuple[int, int]]:
+    """Each of these holes in the first `count` cells, with the cell of its reader's next sample there.
+
+    Failing that, it is the reader's last, or else the slice's first.
+    """
+    width, cells, holes = len(table.readers), table.cells[:count], set(table.holes)
+    for hole in filter(cells.__contains__, among):
         others = chain(range(hole, cells.stop, width), range(hole, cells.start - 1, -width), cells)
         if (filler := next((it for it in others if it not in holes), None)) is None:
             raise Error('this machine has no sample to pad its steps with; use tail="drop" or "uneven"')

@@ -31,7 +31,7 @@ from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._batch_sampler import GlobalBatchSampler
-from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches
+from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches, UnevenShare
 from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
@@ -44,7 +44,7 @@ from reshuffle.torch._state import Division
 
 T = TypeVar("T")
 A = TypeVar("A")
-Positions = RankPositions | EqualShare | BatchShare
+Positions = RankPositions | EqualShare | UnevenShare | BatchShare
 
 log = logging.getLogger("reshuffle")
 
@@ -52,8 +52,9 @@ log = logging.getLogger("reshuffle")
 class Cursor(NamedTuple):
     """Where reading starts. It is shared, so that `set_epoch` reaches persistent loader processes."""
 
-    lease: int
-    """Names the slice; 0 before the first epoch."""
+    later_drops: int
+    release: int
+    """With `later_drops`, the two halves of the slice's lease. It is 0 before the first epoch."""
     start: int
     """How many of this rank's samples were trained on before a resume. It is beyond the last if other ranks
     have gone on for longer, so that this rank's next state still serves for them. With a batch sampler it
@@ -63,7 +64,11 @@ class Cursor(NamedTuple):
 
     @property
     def has_epoch(self) -> bool:
-        return self.lease != 0
+        return self.release != 0
+
+    @property
+    def lease(self) -> int:
+        return self.later_drops << 64 | self.release
 
 
 class Dataset(WorkerDataset[T]):
@@ -119,13 +124,13 @@ class Dataset(WorkerDataset[T]):
         self._discards = Discards() if discard else None
         self._elastic = elastic
         self._early_start = early_start
-        self._cursor = Shared(Cursor(0, 0, 0))
+        self._cursor = Shared(Cursor(0, 0, 0, 0))
         self._checks = ReadChecks(is_on=check_reads)
         self._trainer_pid = os.getpid()
         self._slice: Slice | None = None
         self._batches: GlobalBatches | None = None
         # In a job with readers: the positions last worked out, and what they depend on.
-        self._listed: tuple[object, BatchShare | EqualShare] | None = None
+        self._listed: tuple[object, Positions] | None = None
         self._checked_for: object = None
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from.
@@ -241,7 +246,14 @@ class Dataset(WorkerDataset[T]):
 
     def _start_in(self, state: _state.State | None, part: Slice) -> int:
         self._may_differ = bool(state and _state.is_by_rank(state))
-        return _state.start_in(state, self._division(part), self._rank_name(part.worker)) if state else 0
+        if not state:
+            return 0
+        start = _state.start_in(state, self._division(part), self._rank_name(part.worker))
+        if part._table and isinstance(own := self._positions(part, 0), UnevenShare):
+            earlier = part._table.as_of(_state.drops_in(state))
+            self._may_differ |= earlier is not part._table
+            return own.count_after(UnevenShare(earlier, self._ranks), start)
+        return start
 
     def batch_sampler(self, global_batch: int) -> GlobalBatchSampler:
         """In a job with readers, a DataLoader's `batch_sampler`: this rank's part of each global batch.
@@ -505,7 +517,7 @@ class Dataset(WorkerDataset[T]):
         return is_unread
 
     def _start_at(self, part: Slice, start: int) -> None:
-        self._cursor.set(Cursor(part.lease, start, self._generation + 1))
+        self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, self._generation + 1))
         ranks, length = self._ranks, len(self._positions(part, start)) - start
         counts = ranks.total(len(part.members)), ranks.local_ranks
         others = self._group, bool(ranks.by_worker), self._socket, part.lease, ranks.local_rank
@@ -537,14 +549,16 @@ class Dataset(WorkerDataset[T]):
 
     def _positions(self, part: Slice, start: int) -> Positions:
         ranks, length, batches = self._ranks, None, self._batches
-        if (table := part._table) and (batches or self._tail != "uneven"):
+        if (table := part._table) and (batches or self._tail != "uneven" or table.drops):
             inputs, listed = (part.lease, start, ranks, batches), self._listed
             if listed is None or listed[0] != inputs:
-                own = (
-                    BatchShare(table, ranks, batches, start)
-                    if batches
-                    else EqualShare(table, ranks, self._tail)
-                )
+                own: Positions
+                if batches:
+                    own = BatchShare(table, ranks, batches, start)
+                elif self._tail == "uneven":
+                    own = UnevenShare(table, ranks)
+                else:
+                    own = EqualShare(table, ranks, self._tail)
                 listed = self._listed = inputs, own
             return listed[1]
         if self._tail != "uneven":
@@ -591,7 +605,6 @@ class Dataset(WorkerDataset[T]):
         if self._elastic or job.readers:
             among = members or sorted(self._ranks.by_worker or job.members)
             here = Division(job.id, epoch, state["checkpoint"], among, *self._counted)
-            # Only the slice will show whether the holes are the same.
             if here != Division.saved_in(state)._replace(tail=state["tail"].split()[0]):
                 return _state.checkpoint_for(state, here, job.readers), None
             # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.

@@ -28,12 +28,12 @@ class Division(NamedTuple):
     local_ranks: list[int]
     """For each member, or one number for all."""
     tail: str
-    """The dataset's, or "steps" with a batch sampler. "uneven" also says how many holes it passes over."""
+    """The dataset's, or "steps" with a batch sampler. "uneven" also says if it passes over holes."""
 
     @classmethod
     def of(cls, part: Slice, local_ranks: list[int], tail: str) -> "Division":
-        if tail == "uneven" and part._table and part._table.all_holes:
-            tail += f" past {part._table.all_holes} holes"
+        if tail == "uneven" and (table := part._table) and (table.all_holes or table.drops):
+            tail += f" past holes and {len(table.drops)} drops"
         return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
 
     @classmethod
@@ -106,14 +106,22 @@ def start_in(state: State, division: Division, rank: str) -> int:
     """As `start_of`, but raises if the state is of another division."""
     check_job(state, division.job)
     for name in Division._fields:
-        if state[name] != (value := getattr(division, name)):
+        value = getattr(division, name)
+        # `drops_in` says how to take a count across the drops since.
+        if state[name] != value and not (name == "tail" and state[name].split()[0] == value.split()[0]):
             other_way = TO_DIVIDE_THE_REST
             if name == "members" and len(value) == len(state[name]):
                 other_way = f"launch with `reshuffle run --members {','.join(state[name])}`, or {other_way}"
-            if name == "tail" and "holes" in value and state[name].startswith("uneven"):
-                other_way = "for states that outlast a `corpus drop`, use batch_sampler() or another tail"
             raise _mismatch(state, name, value, other_way)
+    if state["trained"] is None and state["tail"] != division.tail:
+        other_way = "give a StatefulDataLoader's state to reshuffle.torch.load_loader_state()"
+        raise _mismatch(state, "tail", division.tail, other_way)
     return start_of(state, rank)
+
+
+def drops_in(state: State) -> int:
+    """After how many `corpus drop`s a state counted its samples under "uneven"."""
+    return int(state["tail"].split()[-2]) if "drops" in state["tail"] else 0
 
 
 def checkpoint_for(state: State, division: Division, readers: int | None) -> str | None:

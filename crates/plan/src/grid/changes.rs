@@ -23,7 +23,7 @@ pub struct Addition {
 /// Samples that have become holes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
-    /// Of the last release that may have them. No later one does, whatever its epoch.
+    /// Of the last release that was made with them. No later one is, whatever its epoch.
     pub after_serial: u64,
     /// The epoch after that release's.
     pub from_epoch: Epoch,
@@ -79,6 +79,10 @@ impl JobSpec {
         self.grid.as_ref().map_or(&[], |grid| &grid.additions)
     }
 
+    pub fn removals(&self) -> &[Removal] {
+        self.grid.as_ref().map_or(&[], |grid| &grid.removals)
+    }
+
     pub fn has_changed_corpus(&self) -> bool {
         self.grid.as_ref().is_some_and(|grid| !grid.additions.is_empty() || !grid.removals.is_empty())
     }
@@ -90,10 +94,10 @@ impl JobSpec {
 
     /// Whether samples were dropped after the release with this serial.
     pub fn has_dropped_since(&self, serial: u64) -> bool {
-        self.grid.iter().flat_map(|grid| &grid.removals).any(|it| it.after_serial >= serial)
+        self.removals().iter().any(|it| it.after_serial >= serial)
     }
 
-    /// The spec that the release with this serial goes by. Trainers keep a slice, whatever is dropped meanwhile.
+    /// The spec that the release with this serial goes by, whatever is dropped afterwards.
     pub fn as_of(&self, serial: u64) -> Cow<'_, Self> {
         let mut spec = Cow::Borrowed(self);
         if self.has_dropped_since(serial)

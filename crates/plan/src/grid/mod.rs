@@ -13,6 +13,7 @@ mod band;
 mod changes;
 mod choice;
 mod dealing;
+mod drops;
 mod lot;
 mod order;
 mod seat;
@@ -29,6 +30,7 @@ pub use self::{
     band::{Band, Braids},
     changes::{Addition, CorpusChange, OrderKey, Removal},
     dealing::Dealing,
+    drops::DroppedCells,
     lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Drawn, Order},
     seat::{Event, Seat, Time, at},

@@ -10,7 +10,10 @@ use reshuffle_plan::{
     Itinerary, Leg, RecordId, Route, Share,
     grid::{Dealing, Grid, StepTable},
 };
-use reshuffle_wire::control::{EarlyStart, Goal};
+use reshuffle_wire::{
+    control::{EarlyStart, Goal},
+    local::SliceHeader,
+};
 
 use super::{
     Verdict, ensure,
@@ -158,6 +161,21 @@ impl Slices {
         ensure!(
             listed.eq(slice.iter().copied().map(Some)),
             "promise 1: the steps {table:?} are not the slice's"
+        );
+        Ok(())
+    }
+
+    /// Trainers must be told to leave out just those samples of the slice that its worker knows to be dropped.
+    pub fn check_drops(&self, header: &SliceHeader, slice: &Slice, latest: Option<&JobSpec>) -> Verdict {
+        let Some((table, grid)) = header.steps.as_ref().zip(latest.and_then(|it| it.grid.as_ref())) else {
+            return Ok(());
+        };
+        let dropped = BTreeSet::from_iter(grid.dropped());
+        let expected = Vec::from_iter((0..slice.len()).filter(|&it| dropped.contains(&slice[it])));
+        let withdrawn = header.dropped.withdrawn_positions(table);
+        ensure!(
+            withdrawn == expected,
+            "promise 1: trainers leave out {withdrawn:?}, but {expected:?} were dropped"
         );
         Ok(())
     }

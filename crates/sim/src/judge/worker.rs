@@ -640,6 +640,7 @@ impl WorkerWatch {
             "promise 1: {name}'s slice has the wrong length"
         );
         slices.check_steps(release.epoch, header.steps.as_ref(), &known.served.1)?;
+        slices.check_drops(header, &known.served.1, known.spec.as_ref())?;
         if let Some(rest) = &header.rest {
             let expected = slices.dealt(&release.portion(), &release.members)?;
             let is_padding = release.members.index_of(name).is_some_and(|it| expected.padded.contains(&it));
@@ -781,10 +782,9 @@ impl Knowledge {
     }
 
     fn is_met_by(&self, (portion, members): &Wish, release: &Release) -> bool {
-        let has_dropped = self.spec.as_ref().is_some_and(|spec| spec.has_dropped_since(release.serial));
         release.portion() == *portion
             && members.as_ref().is_none_or(|named| *named == release.members)
-            && (!self.launch.overrules(release) || members.is_some() && !has_dropped)
+            && (!self.launch.overrules(release) || members.is_some())
     }
 
     /// Whether every rank has such a wish: as its last word, or in a request that still waits.

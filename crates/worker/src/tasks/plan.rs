@@ -6,7 +6,7 @@ use reshuffle_node::Memory;
 use reshuffle_plan::{
     Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId,
     Share, Stream, WorkerIx,
-    grid::{Dealing, Grid, StepTable},
+    grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
@@ -123,6 +123,7 @@ pub struct SlicePlan {
     pub rest: Option<RestHeader>,
     /// Present if the job has readers.
     pub steps: Option<Arc<StepTable>>,
+    pub dropped: Arc<DroppedCells>,
     pub repeats: Arc<Repeats>,
 }
 
@@ -153,6 +154,7 @@ impl SlicePlan {
             repeats: if spec.has_plain_epochs() { Arc::default() } else { Repeats::of(&samples).into() },
             samples: samples.into(),
             rest: portion.checkpoint.clone().map(rest),
+            dropped: DroppedCells::of(spec, portion.epoch, &table).into(),
             steps: Some(table.into()),
         }
     }
@@ -312,7 +314,13 @@ impl PlanTask {
         }
         self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
             let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
-            Some(SlicePlan { samples, rest: None, steps: None, repeats: Arc::default() })
+            Some(SlicePlan {
+                samples,
+                rest: None,
+                steps: None,
+                dropped: Arc::default(),
+                repeats: Arc::default(),
+            })
         })
     }
 
@@ -393,6 +401,7 @@ impl Planner {
                     samples: rest.slice(worker).into(),
                     rest: Some(header),
                     steps: None,
+                    dropped: Arc::default(),
                     repeats: Arc::default(),
                 },
             )

@@ -1,5 +1,6 @@
 //! The worker as a holder in ballots.
 
+use reshuffle_plan::grid::{CorpusChange, GridSpec};
 use reshuffle_wire::ballot::{FromHolder, ToHolder};
 
 use super::*;
@@ -59,4 +60,23 @@ fn trainers_get_nothing_of_a_release_that_is_only_proposed() {
     stage.propose_epoch_8(2);
     assert_eq!(stage.votes().last(), Some(&FromHolder::Saved(ballot(2))));
     assert_eq!((stage.last_report().asking, stage.first_answer(LinkId(1001))), (Some(8), None));
+}
+
+#[test]
+fn a_trainer_that_asks_during_the_ballot_of_a_drop_waits_for_it() {
+    let spec = JobSpec { scheme: SchemeKind::Grid, grid: Some(GridSpec::new(1, 0)), ..spec() };
+    let mut stage = Stage::start(&disk_with_the_corpus_of(&spec), |_| false).unwrap();
+    stage.record.payload.spec = spec.clone();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_to_promise(2);
+    stage.record.payload.spec = spec.changed(&CorpusChange::Drop(vec![2]), Some((1, 7))).unwrap();
+    stage.record.payload.roster.version += 1;
+    let proposal = JobRecord { number: ballot(2), is_committed: false, ..stage.record.clone() };
+    stage.order(Order::Ballot(ToHolder::Propose(Patch::between(None, &proposal).into())));
+    stage.ask_for(7);
+    assert_eq!(stage.first_answer(TRAINER), None);
+    stage.direct(None, None, to_epoch_8());
+    let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };
+    assert_eq!(header.dropped.later.concat().len(), 1);
 }

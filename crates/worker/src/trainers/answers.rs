@@ -160,7 +160,13 @@ impl TrainerSessions {
         self.holdings.forget_those_ahead(state);
     }
 
-    fn header(&self, release: &Release, lease: Lease, plan: &SlicePlan, state: &EpochState) -> SliceHeader {
+    fn header(
+        &mut self,
+        release: &Release,
+        lease: Lease,
+        plan: &SlicePlan,
+        state: &EpochState,
+    ) -> SliceHeader {
         SliceHeader {
             lease,
             job: state.spec.order_id(),
@@ -174,6 +180,7 @@ impl TrainerSessions {
             changed_samples: state.spec.changed_samples(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
+            dropped: self.drops.cells(lease, plan, state),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         }

@@ -56,9 +56,8 @@ impl Ask {
     }
 
     fn is_met_by(&self, release: &Release, state: &EpochState) -> bool {
-        // Naming its members brings back an earlier launch's release, but never samples that were dropped since.
-        let may_revive = self.members.is_some() && !state.spec.has_dropped_since(release.serial);
-        if !may_revive && state.job.roster.launch.overrules(release) {
+        // Naming its members brings back an earlier launch's release.
+        if self.members.is_none() && state.job.roster.launch.overrules(release) {
             return false;
         }
         self.for_nodes(state) == release.portion() && self.accepts(&release.members)

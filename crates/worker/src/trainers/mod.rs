@@ -7,6 +7,7 @@
 //! | `answers` | what each request is answered with |
 //! | `barrier` | which epoch each local rank has asked for |
 //! | `discards` | which samples they have let go, and what to fetch if they come back to those |
+//! | `drops` | which samples of the slice have been dropped from the corpus |
 //! | `holdings` | what they say that they were handed before the worker restarted |
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the list of a slice, which trainers map |
@@ -21,6 +22,7 @@
 mod answers;
 mod barrier;
 mod discards;
+mod drops;
 mod holdings;
 mod lease;
 mod listing;
@@ -49,6 +51,7 @@ use reshuffle_wire::{
 use self::{
     barrier::{Ask, Barrier},
     discards::Discards,
+    drops::KnownDrops,
     holdings::Holdings,
     lease::LeaseFile,
     listing::{Listing, POSITIONS_A_TURN},
@@ -70,6 +73,7 @@ pub struct TrainerSessions {
     files: TrainerFiles,
     age_of: fn(Duration) -> Duration,
     barrier: Barrier,
+    drops: KnownDrops,
     holdings: Holdings,
     /// A rank may still read an earlier slice than the last release's, and has yet to say.
     awaits_a_rank: bool,
@@ -148,6 +152,7 @@ impl TrainerSessions {
             files,
             age_of,
             barrier: Barrier::default(),
+            drops: KnownDrops::default(),
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,

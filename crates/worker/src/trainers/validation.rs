@@ -170,6 +170,7 @@ impl ValidationSessions {
             changed_samples: 0,
             rest: None,
             steps: None,
+            dropped: Default::default(),
             data_file: self.data_file.clone(),
             lease_file: self.lease_file.clone(),
         };
