@@ -20,15 +20,16 @@ impl Master {
     }
 
     pub(crate) fn work_out_standing(&self, now: Time) -> Standing {
-        let (record, is_stalled) = (self.council.current(), self.council.is_stalled(now));
-        let is_launch_pending = self.council.is_launch_pending();
+        let (record, is_stalled) = (self.council.latest(), self.council.is_stalled(now));
+        let in_effect = record.filter(|_| !self.council.is_launch_pending());
+        let members = in_effect.map_or(&self.config.members, |it| &it.payload.roster.members);
         Standing {
             name: self.council.job_name().cloned(),
-            run: record.filter(|_| !is_launch_pending).map(|it| (it.payload.spec.id(), it.run)),
+            run: in_effect.map(|it| (it.payload.spec.id(), it.run)),
             has_quorum: !is_stalled
                 && (self.has_quorum(now) || self.council.is_proposing() && !self.council.is_leading()),
             is_stalled,
-            has_settled_workers: self.director.has_settled_members(now),
+            has_settled_workers: self.director.has_settled_workers(now, members),
             record: record.map(|record| record.number).unwrap_or_default(),
             has_the_word: self.director.logbook().has_init,
             is_listed_first: self.is_listed_first,

@@ -45,6 +45,25 @@ pub struct Intake {
     doubt: Option<Doubt>,
 }
 
+/// The latest record that a master has been shown of each run. It may turn away from a run and come back to it, but never
+/// to an earlier record, even if whoever had the later one has lost it.
+#[derive(Default)]
+pub struct RunsSeen(BTreeMap<RunId, JobRecord>);
+
+impl RunsSeen {
+    const MOST: usize = 8;
+
+    fn latest(&mut self, shown: JobRecord) -> JobRecord {
+        let rank = |record: &JobRecord| (record.number, record.is_committed);
+        let latest = self.0.remove(&shown.run).filter(|known| rank(known) > rank(&shown)).unwrap_or(shown);
+        if self.0.len() == Self::MOST {
+            self.0.pop_first();
+        }
+        self.0.insert(latest.run, latest.clone());
+        latest
+    }
+}
+
 struct Doubt {
     worker: String,
     line: String,
@@ -320,6 +339,7 @@ impl Council {
 
     /// Makes a record of another master's the latest.
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
+        let record = if self.config.sealer.accepts(&record) { self.runs_seen.latest(record) } else { record };
         let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
         let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
         let is_from_a_master = !is_from_a_worker || follows && self.intake.is_from_a_master;

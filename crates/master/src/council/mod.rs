@@ -32,7 +32,7 @@ use reshuffle_wire::{
 };
 
 use self::{
-    intake::Intake,
+    intake::{Intake, RunsSeen},
     ledger::OwnLedger,
     peers::Peers,
     records::Records,
@@ -63,6 +63,7 @@ pub struct Council {
     peers: Peers,
     records: Records,
     intake: Intake,
+    runs_seen: RunsSeen,
     /// A worker has shown a record of it that has this master's `--job`.
     run_with_the_name: Option<RunId>,
     numbering: Numbering,
@@ -88,6 +89,7 @@ impl Council {
         let mut council = Self {
             in_reach: Attendance::default(),
             run_with_the_name: None,
+            runs_seen: RunsSeen::default(),
             config,
             ledger,
             remotes,

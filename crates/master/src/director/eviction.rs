@@ -5,6 +5,7 @@
 use std::{mem, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
+use reshuffle_plan::Membership;
 
 use super::{Director, callers::WorkerSlot};
 use crate::advice::removal_command;
@@ -49,9 +50,10 @@ impl Director {
             > self.state.roster.members.names().len()
     }
 
-    /// Whether some have stayed for longer than they would if they could reach a better master.
-    pub fn has_settled_members(&self, now: Time) -> bool {
-        self.members().any(|(_, slot)| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER)
+    /// Whether some of these have stayed for longer than they would if they could reach a better master.
+    pub fn has_settled_workers(&self, now: Time, needed: &Membership) -> bool {
+        let is_settled = |slot: &WorkerSlot| slot.is_live(now) && now >= slot.told.hello_at + SETTLED_AFTER;
+        self.workers.iter().any(|(name, slot)| is_settled(slot) && needed.contains(name))
     }
 
     pub fn has_had_all_members_for(&self, now: Time, duration: Duration) -> bool {

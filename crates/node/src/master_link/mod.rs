@@ -7,7 +7,7 @@ use std::time::Duration;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
     ballot::Standing,
-    control::{FromMaster, Order, RoleInfo, RunId, Term, ToMaster},
+    control::{FromMaster, LaunchId, Order, RoleInfo, RunId, Term, ToMaster},
     message::{self, DecodeError},
     record::JobName,
 };
@@ -56,8 +56,8 @@ pub struct MasterLink {
     name: Option<JobName>,
     /// A node serves one job for all its life.
     job: Option<JobId>,
-    /// Of a worker's record.
-    run: Option<RunId>,
+    /// Of a worker's record, with the launch in which that was made.
+    run: Option<(RunId, LaunchId)>,
     /// What was last found in place of the job's master, since that one was last heard.
     wrong_job: Option<String>,
 }
@@ -161,7 +161,7 @@ impl MasterLink {
         if let RoleInfo::Worker(info) = &mut role {
             (info.masters, info.dialled) = (self.addresses.clone(), address as u32);
             if let Some(label) = &info.holder.record {
-                (self.job, self.run) = (Some(label.job.id), Some(label.run));
+                (self.job, self.run) = (Some(label.job.id), Some((label.run, label.number.launch)));
                 self.name = self.name.take().or_else(|| label.name.clone());
             }
         }
@@ -257,13 +257,16 @@ impl MasterLink {
     }
 
     fn move_if_better(&mut self, now: Time, address: usize, other: Standing, out: &mut Outbox) {
-        // A master of another job or run would turn this node or its fellows away, however far it has got.
+        // A master of another job or run would turn this node or its fellows away, however far it has got. But a launch
+        // takes workers of any earlier run.
         let is_our_run = |(job, run)| {
-            !self.is_other_job(job)
-                && self
-                    .run
-                    .or(self.search.present_run().filter(|_| !other.has_quorum))
-                    .is_none_or(|ours| ours == run)
+            let launch = other.record.launch;
+            let takes_the_node = match self.run {
+                Some((ours, made_in)) => ours == run || made_in < launch,
+                None if other.has_quorum || launch > LaunchId(0) => true,
+                None => self.search.present_run().is_none_or(|present| present == run),
+            };
+            takes_the_node && !self.is_other_job(job)
         };
         let is_ours = (self.name.is_none() || self.name == other.name) && other.run.is_none_or(is_our_run);
         if self.session.is_some() && is_ours && self.search.prefers(now, &other) {
@@ -369,6 +372,23 @@ mod tests {
             out.actions.contains(&Action::Close(LinkId(1)))
         });
         assert_eq!(leaves, [true, false, false]);
+    }
+
+    #[test]
+    fn a_worker_goes_to_a_master_of_another_run_only_if_that_is_of_a_later_launch() {
+        let leaves = [2, 3].map(|launch| {
+            let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
+            let mut link = MasterLink::new(identity, None, vec!["m0".into(), "m1".into()], Term(0));
+            let mut out = Outbox::default();
+            link.poll(ms(0), &mut out, || RoleInfo::Relay { address: String::new() });
+            link.run = Some((RunId(1), LaunchId(2)));
+            link.search.set_standing(ms(0), Standing::default());
+            let mut other = Standing { master: "2".parse().unwrap(), ..Standing::default() };
+            (other.run, other.record.launch) = (Some((JobId([0; 16]), RunId(2))), LaunchId(launch));
+            link.move_if_better(ms(1), 1, other, &mut out);
+            link.session.is_none()
+        });
+        assert_eq!(leaves, [false, true]);
     }
 
     #[test]

@@ -55,7 +55,7 @@ impl Ask {
         Portion { epoch: self.portion.epoch.wrapping_add(state.spec.epoch_offset()), ..self.portion.clone() }
     }
 
-    fn is_met_by(&self, release: &Release, state: &EpochState) -> bool {
+    pub fn is_met_by(&self, release: &Release, state: &EpochState) -> bool {
         // Naming its members brings back an earlier launch's release, but never samples that were dropped since.
         let may_revive = self.members.is_some() && !state.spec.has_dropped_since(release.serial);
         if !may_revive && state.job.roster.launch.overrules(release) {

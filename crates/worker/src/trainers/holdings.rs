@@ -13,10 +13,12 @@ use reshuffle_wire::{
     local::{Holding, Lease, LocalRank},
 };
 
+use super::barrier::Ask;
 use crate::epoch::EpochState;
 
 /// Trainers look for a restart ten times as often.
 const SPEAK_WITHIN: Duration = ms(1000);
+const MOST_TURNS: usize = 64;
 
 #[derive(Default)]
 pub struct Holdings {
@@ -25,6 +27,8 @@ pub struct Holdings {
     /// Whatever their word was worth, as (ranks, rank).
     heard: BTreeSet<(u16, u16)>,
     all_have_spoken_at: Option<Time>,
+    /// What each has last asked for, as (ranks, rank).
+    asks: BTreeMap<(u16, u16), Ask>,
 }
 
 struct Claim {
@@ -33,14 +37,40 @@ struct Claim {
     holders: BTreeSet<u16>,
     /// The others, as (ranks, rank).
     left: BTreeSet<(u16, u16)>,
+    /// What all ranks have asked for at one time since, by rank. Only a master's word tells whether that is this release.
+    turns: Vec<Vec<Ask>>,
+}
+
+impl Claim {
+    /// Ranks that have all asked for something else have left the slice, even if they have since come back to it.
+    fn follow_turns(&mut self, state: &EpochState) {
+        for asks in self.turns.drain(..) {
+            let ranks = asks.len() as u16;
+            if !asks.iter().any(|ask| ask.is_met_by(&self.release, state)) && self.holders.remove(&ranks) {
+                self.left.extend((0..ranks).map(|index| (ranks, index)));
+            }
+        }
+    }
 }
 
 impl Holdings {
     pub fn add(&mut self, Holding { rank, lease, release, has_left }: Holding) {
         self.heard.insert((rank.of, rank.index));
-        let (holders, left) = Default::default();
-        let claim = self.claims.entry((release.serial, lease)).or_insert(Claim { release, holders, left });
+        let (holders, left, turns) = Default::default();
+        let claim =
+            self.claims.entry((release.serial, lease)).or_insert(Claim { release, holders, left, turns });
         _ = if has_left { claim.left.insert((rank.of, rank.index)) } else { claim.holders.insert(rank.of) };
+    }
+
+    pub fn note_ask(&mut self, rank: LocalRank, ask: &Ask) {
+        self.asks.insert((rank.of, rank.index), ask.clone());
+        let asks = self.asks.range((rank.of, 0)..(rank.of, rank.of)).map(|(_, ask)| ask);
+        for claim in self.claims.values_mut().filter(|claim| claim.turns.len() < MOST_TURNS) {
+            let turn = Vec::from_iter(asks.clone().cloned());
+            if turn.len() == usize::from(rank.of) && !claim.turns.contains(&turn) {
+                claim.turns.push(turn);
+            }
+        }
     }
 
     /// Returns whether the ranks that ask must wait for another, which may still read an earlier slice than the last.
@@ -51,12 +81,15 @@ impl Holdings {
         has_had_a_slice: &dyn Fn(LocalRank) -> bool,
         state: &mut EpochState,
     ) -> bool {
+        if state.is_directed() {
+            self.claims.values_mut().for_each(|claim| claim.follow_turns(state));
+        }
         let is_early = now < *self.all_have_spoken_at.get_or_insert(now + SPEAK_WITHIN);
         let is_past = |release: &Release| {
             release.serial < state.job.serial() || state.job.release.as_ref() == Some(release)
         };
         let latest = self.of_this_job(state).rfind(|(_, it)| is_past(&it.release)).map(|(key, _)| key);
-        let Some(Claim { release, holders, left }) = latest.map(|key| &self.claims[&key]) else {
+        let Some(Claim { release, holders, left, .. }) = latest.map(|key| &self.claims[&key]) else {
             return state.is_unsure()
                 && !asking.is_empty()
                 && !are_all(&BTreeSet::new(), asking)
@@ -107,4 +140,43 @@ fn are_all(left: &BTreeSet<(u16, u16)>, asking: &[LocalRank]) -> bool {
     let is_heard = |of, index| left.contains(&(of, index)) || asking.contains(&LocalRank { index, of });
     let mut counts = left.iter().map(|&(of, _)| of).chain(asking.iter().map(|rank| rank.of));
     counts.any(|of| (0..of).all(|index| is_heard(of, index)))
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_node::Memory;
+    use reshuffle_plan::{DiskLimit, JobSpec, Membership, Portion, SchemeKind, SizeProfile};
+    use reshuffle_wire::{
+        control::{Directive, RunId},
+        record::{Decisions, JobRecord},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_slice_is_given_up_once_all_ranks_have_asked_for_another_even_before_a_master_speaks() {
+        let members = Membership::numbered(1).unwrap();
+        let release =
+            |epoch| Release { serial: u64::from(epoch), epoch, checkpoint: None, members: members.clone() };
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 0.5, SizeProfile::of(4, |_| 1));
+        let decided =
+            Decisions { release: Some(release(4)), ..Decisions::first(None, spec, members.clone()) };
+        let record = JobRecord::origin(RunId(1), decided);
+        let is_held_after = |asks: [(u16, _); 4]| {
+            let mut state =
+                EpochState::new("w0".into(), DiskLimit::default(), Memory { bytes: u64::MAX }, &record);
+            let (mut holdings, rank) = (Holdings::default(), |index| LocalRank { index, of: 2 });
+            let lease = state.lease_on(&release(3)).unwrap();
+            holdings.add(Holding { rank: rank(0), lease, release: release(3), has_left: false });
+            for (index, epoch) in asks {
+                let portion = Portion { epoch, checkpoint: None };
+                holdings.note_ask(rank(index), &Ask { portion, members: None, early_start: None });
+            }
+            state.take_directive(None, &Directive { record: None, goal: None, checkpoint: None }, false);
+            holdings.tell(ms(0), &[], &|_| true, &mut state);
+            state.is_behind()
+        };
+        assert!(is_held_after([(0, 4), (0, 3), (1, 4), (1, 3)]));
+        assert!(!is_held_after([(0, 4), (1, 4), (0, 3), (1, 3)]));
+    }
 }

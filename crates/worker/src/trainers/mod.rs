@@ -184,6 +184,7 @@ impl TrainerSessions {
                 out.send(link, &Response::Refused(Refusal::Invalid(error.to_string())));
                 return;
             }
+            self.holdings.note_ask(*rank, &ask);
             let made_at = now.saturating_sub((self.age_of)(*made_at));
             if state.is_some_and(|state| ask.is_met(state)) {
                 self.barrier.take_back(*rank, link);
