@@ -156,8 +156,7 @@ mod tests {
     #[test]
     fn a_slice_is_given_up_once_all_ranks_have_asked_for_another_even_before_a_master_speaks() {
         let members = Membership::numbered(1).unwrap();
-        let release =
-            |epoch| Release { serial: u64::from(epoch), epoch, checkpoint: None, members: members.clone() };
+        let release = |epoch| Release { serial: epoch, epoch, checkpoint: None, members: members.clone() };
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 0.5, SizeProfile::of(4, |_| 1));
         let decided =
             Decisions { release: Some(release(4)), ..Decisions::first(None, spec, members.clone()) };
