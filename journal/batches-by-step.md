@@ -52,5 +52,5 @@ and no earlier seed changed. One new fault restarts a worker with XORs that have
 
 The judge was wrong about one thing. It counted a repeated sample once towards the budget, and failed a third of the mixtures. A slice, as a unit of disk, counts each use.
 
-Two failures with rounds are [open](../docs/known-issues.md): seeds 300250000051 and 300500000048. The guess that pinned samples had outgrown the budget was wrong:
-unpinning them at each plan, with the validation part on top of the budget, mended neither.
+In seed 300500000048 and one in 70 like it, a worker with rounds kept its long file after a launch had lowered its budget. To unpin what did not fit mended nothing by itself, since each plan
+took what was pinned for the outgoing slice, and raised the budget to that. With rounds the pins now have no say in the budget, and those that will be read last make way.

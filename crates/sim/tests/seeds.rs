@@ -318,9 +318,10 @@ fn a_read_that_resumes_early_in_a_repeated_source_does_not_wait_long() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_disk_with_rounds_is_cut_back_before_the_stream_goes_on_after_a_launch() {
-    faults_of_passing(300_500_000_048..300_500_000_049);
+    for seed in [48, 59, 72, 88, 313].map(|it| 300_500_000_000 + it) {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }
 
 #[test]

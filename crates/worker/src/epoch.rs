@@ -475,10 +475,10 @@ impl EpochState {
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
         cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
-        let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
+        let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.first_later_position = plan.first_later_position;
-        let released = &released[..plan.first_later_position.unwrap_or(released.len())];
+        let released = &training_order[..plan.first_later_position.unwrap_or(training_order.len())];
         let mut readable = Readable::AsBefore;
         if let Slice::Unplanned(lease) = self.slice {
             let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
@@ -552,7 +552,8 @@ impl EpochState {
         if mem::take(&mut self.has_new_release) {
             cache.distrust_hashes(now);
         }
-        cache.switch_plan(now, DiskPlanInput { share, budget, readable, outgoing_bytes, is_filling });
+        let input = DiskPlanInput { share, budget, readable, training_order, outgoing_bytes, is_filling };
+        cache.switch_plan(now, input);
         for sample in handed_over {
             cache.hand_over(sample);
         }

@@ -11,7 +11,12 @@ use crate::RecordId;
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
-        self.budget_with(self.outgoing_bytes.max(self.totals.incoming_bytes()))
+        self.budget_with(self.budgeted_outgoing_bytes().max(self.totals.incoming_bytes()))
+    }
+
+    /// With rounds, what trainers pin must keep to the budget, and so cannot set it.
+    fn budgeted_outgoing_bytes(&self) -> u64 {
+        if self.has_rounds { 0 } else { self.outgoing_bytes }
     }
 
     /// The least room with which the job can go on: for what trainers still read, and then the coming slice.
@@ -171,7 +176,8 @@ impl DiskPlan {
             let placed = self.entries.iter().filter(|(_, entry)| entry.place == place);
             placed.map(|(record, entry)| self.expected_size(record, entry)).sum()
         };
-        self.budget.bytes(self.outgoing_bytes.max(bytes_in(Place::Slice)) + bytes_in(Place::Validation))
+        let slice_bytes = self.budgeted_outgoing_bytes().max(bytes_in(Place::Slice));
+        self.budget.bytes(slice_bytes + bytes_in(Place::Validation))
     }
 
     /// Divides the coming layout at the `limit`. Returns the missing samples within it, and the held ones beyond.

@@ -19,6 +19,22 @@ impl DiskPlan {
             <= self.budget_bytes()
     }
 
+    /// Lets go of discards, and then of the held samples that come `last_first`, until all that is pinned fits. They
+    /// are fetched again in their turn.
+    pub fn unpin_until_all_fits(&mut self, last_first: impl IntoIterator<Item = SampleId>) {
+        if !self.has_room_to_pin(0) {
+            self.unpin_discards();
+        }
+        for sample in last_first {
+            if self.has_room_to_pin(0) {
+                break;
+            }
+            if self.holds(sample) {
+                self.unpin(sample);
+            }
+        }
+    }
+
     /// Of all that is held, pins the `unread` samples and no others but the latest discards.
     pub fn pin_only(&mut self, mut unread: Vec<SampleId>) {
         unread.retain(|&sample| self.holds(sample));

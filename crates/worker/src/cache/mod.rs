@@ -75,6 +75,8 @@ pub struct DiskPlanInput<'a> {
     pub budget: Budget,
     /// What trainers may read.
     pub readable: Readable<'a>,
+    /// Their whole slice. With rounds, what they will read last makes way if the budget has fallen.
+    pub training_order: &'a [SampleId],
     /// The size of their whole slice.
     pub outgoing_bytes: u64,
     /// The coming slice is the one that they read, since it was released early.
@@ -180,6 +182,10 @@ impl SampleCache {
         }
         for sample in kept_discards {
             contents.plan.discard(sample, Discard::First);
+        }
+        if contents.plan.has_rounds() {
+            contents.plan.unpin_until_all_fits(new.training_order.iter().rev().copied());
+            contents.store.remove_all(&contents.plan.shed_excess());
         }
         if new.is_filling {
             contents.plan.pin_slice_as_it_comes();
@@ -305,6 +311,13 @@ impl SampleCache {
     pub fn pin_only(&mut self, unread: Vec<SampleId>) {
         self.contents.plan.pin_only(unread);
         self.contents.changes += 1;
+    }
+
+    /// See [`DiskPlan::unpin_until_all_fits`].
+    pub fn unpin_until_all_fits(&mut self, last_first: impl IntoIterator<Item = SampleId>) {
+        let pinned_bytes = self.plan().pinned_bytes();
+        self.contents.plan.unpin_until_all_fits(last_first);
+        self.contents.changes += u64::from(self.plan().pinned_bytes() < pinned_bytes);
     }
 
     pub fn unpin(&mut self, sample: SampleId) {

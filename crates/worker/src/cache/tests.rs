@@ -82,7 +82,11 @@ impl Rig {
 
     /// As after a release.
     fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
-        let (budget, outgoing_bytes) = (Budget::Fixed(budget_bytes), (readable.len() * self.size) as u64);
+        self.follow_within(share, Budget::Fixed(budget_bytes), readable);
+    }
+
+    fn follow_within(&mut self, share: Share, budget: Budget, readable: &[SampleId]) {
+        let outgoing_bytes = (readable.len() * self.size) as u64;
         self.cache.distrust_hashes(self.now);
         self.cache.switch_plan(
             self.now,
@@ -90,6 +94,7 @@ impl Rig {
                 share,
                 budget,
                 readable: Readable::NewSlice(readable),
+                training_order: readable,
                 outgoing_bytes,
                 is_filling: false,
             },
@@ -347,6 +352,18 @@ fn the_whole_budget_is_reserved_before_any_sample_has_come() {
     rig.follow(slice_of(10), 3000, &[]);
     rig.settle();
     assert_eq!((rig.disk.file_len(File::Data), rig.cache.disk_capacity_bytes()), (3000, Some(5 << 20)));
+}
+
+#[test]
+fn with_rounds_what_trainers_read_last_makes_way_for_a_budget_that_has_fallen() {
+    for budget in [Budget::SlicePlusAtLeast { spare_bytes: 0, least_bytes: 400 }, Budget::Fixed(400)] {
+        let mut rig = Rig::new(disk_with(0..10, 100), 20, 100);
+        let share = Share { has_rounds: true, ..layout([(10, 0), (11, 0)]) };
+        rig.follow_within(share, budget, &Vec::from_iter((0..10).rev()));
+        rig.settle();
+        assert_eq!((rig.disk.file_len(File::Data), rig.held()), (400, vec![6, 7, 8, 9]));
+        assert!(!rig.cache.plan().lacks_pinned());
+    }
 }
 
 #[test]

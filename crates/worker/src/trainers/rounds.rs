@@ -168,14 +168,6 @@ fn make_room_for(
         cache.unpin(sample);
         return Admission::NoRoom;
     }
-    for &other in slice.samples.iter().rev().filter(|&&other| other != sample) {
-        if cache.plan().has_room_to_pin(0) {
-            break;
-        }
-        cache.unpin_discards();
-        if cache.plan().holds(other) {
-            cache.unpin(other);
-        }
-    }
+    cache.unpin_until_all_fits(slice.samples.iter().rev().copied().filter(|&other| other != sample));
     Admission::Answer
 }
