@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    JobSpec, Membership, SchemeKind, SizeProfile,
+    JobSpec, Membership, RandomKey, SchemeKind, SizeProfile,
     grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
 
@@ -68,7 +68,9 @@ fn a_step_table_lists_every_hole_and_the_most_of_any_reader() {
         for epoch in 0..12 {
             let (order, (samples, table)) = (grid.order(epoch), grid.slice(epoch, &all, 4));
             assert!(order.slice(&all, 4).map(|it| it.sample).eq(samples));
-            let holes = (0..order.steps() * 24).filter(|cell| order.draw(cell % 24, cell / 24).is_none());
+            let columns = order.of(&all);
+            let holes =
+                (0..order.steps() * 24).filter(|cell| columns.draw(*cell as usize % 24, cell / 24).is_none());
             assert!(holes.map(u64::from).eq(table.holes.iter().copied()));
             let of_reader = |reader| table.holes.iter().filter(|&cell| cell % 24 == reader).count() as u32;
             assert_eq!((0..24).map(of_reader).max(), Some(grid.slice(epoch, &[7], 0).1.most_holes));
@@ -111,6 +113,80 @@ fn a_mixture_draws_without_replacement_and_in_proportion_in_every_stretch() {
     }
 }
 
+/// The most by which any stretch of a list of counts is off their mean.
+fn worst_stretch(counts: &[u32]) -> f64 {
+    let (mean, mut lead) = (f64::from(counts.iter().sum::<u32>()) / counts.len() as f64, 0.0);
+    let (mut least, mut most) = (0.0, 0.0);
+    for &count in counts {
+        lead += f64::from(count) - mean;
+        (least, most) = (f64::min(least, lead), f64::max(most, lead));
+    }
+    most - least
+}
+
+/// Up to 12 sources, from rare to dominant, in whole rows or not.
+fn random_mixture(seed: u64, has_holes: bool) -> JobSpec {
+    let draw = |number, bound| RandomKey::new(seed, "mixture").draw_below(number, bound);
+    let (readers, rounds) = (1 + draw(0, 70), [1, 2, 4, 7, 32][draw(1, 5) as usize]);
+    let source = |number: u64| {
+        let rows = 4 + draw(10 + number, 1 << draw(30 + number, 7));
+        let samples = rows * readers + u32::from(has_holes) * draw(50 + number, readers);
+        (u64::from(samples), ["0.3", "0.51", "1", "2.5"][draw(70 + number, 4) as usize])
+    };
+    job(readers, rounds, 2.0, &Vec::from_iter((0..2 + u64::from(draw(2, 11))).map(source)))
+}
+
+#[test]
+fn any_stretch_of_any_mixture_is_within_two_samples_for_all_readers_and_for_each() {
+    for seed in 0..60 {
+        let grid = Grid::new(&random_mixture(seed, false));
+        let (order, read) = (grid.order(seed), epoch(&grid, seed));
+        for lot in 0..grid.lots().len() {
+            let counts = |of: &dyn Fn(&Drawn) -> bool| {
+                let mut counts = vec![0; order.steps() as usize];
+                let drawn = read.iter().filter(|it| grid.lot_of(it.sample) == lot && of(it));
+                drawn.for_each(|it| counts[it.step as usize] += 1);
+                counts
+            };
+            assert!(worst_stretch(&counts(&|_| true)) < 2.0, "seed {seed}");
+            assert!(worst_stretch(&counts(&|it| it.reader == 0)) < 2.0, "seed {seed}");
+        }
+        let some = Vec::from_iter((0..grid.readers()).step_by(5));
+        assert!(order.slice(&some, 0).eq(read.iter().copied().filter(|it| it.reader % 5 == 0)));
+    }
+}
+
+#[test]
+fn no_sample_of_a_mixture_is_read_before_its_round_or_its_place_in_an_early_start() {
+    for seed in 0..30 {
+        let grid = Grid::new(&random_mixture(seed, true));
+        let (order, reader) = (grid.order(seed), grid.readers() - 1);
+        let due = (0..order.steps()).flat_map(|step| order.first_due_at(reader, step));
+        let mut due = BTreeMap::from_iter(due.map(|it| ((it.sample, it.tick), it.step)));
+        let read = Vec::from_iter(order.slice(&[reader], 0));
+        assert!(
+            read.iter().all(|it| due.remove(&(it.sample, it.tick)).unwrap() <= it.step) && due.is_empty()
+        );
+        assert!(read.iter().all(|it| it.round <= order.round_of(it.step)));
+        let early = read.iter().enumerate().filter(|(_, it)| it.round < order.round_of(it.step));
+        assert!(early.map(|(position, it)| (position, it.round)).eq(grid.slice(seed, &[reader], 0).1.early));
+    }
+}
+
+#[test]
+fn no_source_is_ever_more_than_a_step_off_its_weight() {
+    for (readers, samples, weight) in [(4, 13, "0.37"), (6, 25, "0.51"), (10, 71, "2.3"), (3, 100, "0.07")] {
+        let spec = job(readers, 1, 2.0, &[(samples, weight)]);
+        let (grid, most_steps) = (Grid::new(&spec), spec.grid.unwrap().most_steps(&spec.sizes));
+        let (mut read, each_epoch) = (0.0, samples as f64 * weight.parse::<f64>().unwrap());
+        for number in 0..300 {
+            read += epoch(&grid, number).len() as f64;
+            assert!(f64::abs(read - each_epoch * (number + 1) as f64) <= f64::from(readers) + 1e-9);
+            assert!((1..=most_steps).contains(&grid.order(number).steps().into()));
+        }
+    }
+}
+
 #[test]
 fn stretches_list_what_is_read_and_each_band_ticks_once_a_pass() {
     let grid = Grid::new(&job(10, 3, 2.0, &MIXTURE));
@@ -121,11 +197,16 @@ fn stretches_list_what_is_read_and_each_band_ticks_once_a_pass() {
         for it in grid.stretches(number) {
             let before = clocks[it.band as usize].replace(it.tick);
             assert_eq!(before, it.tick.checked_sub((it.rows.start == 0).into()));
-            rows.extend(it.rows.map(|row| ((it.band, it.tick, row), &rounds[it.round as usize])));
+            rows.extend(it.rows.map(|row| ((it.band, it.tick, row), it.round)));
         }
         let read = epoch(&grid, number);
         assert_eq!(rows.len() * 10, read.len());
-        assert!(read.iter().all(|it| rows[&(it.band, it.tick, it.row)].contains(&it.step)));
+        assert!(read.iter().all(|it| rows[&(it.band, it.tick, it.row)] == it.round));
+        assert!(read.iter().all(|it| it.step >= rounds[it.round as usize].start));
+        for (round, steps) in (0..).zip(&rounds) {
+            let early = Vec::from_iter(read.iter().filter(|it| it.round <= round && it.step >= steps.end));
+            assert!((0..10).all(|reader| early.iter().filter(|it| it.reader == reader).count() <= 6));
+        }
     }
 }
 
@@ -208,7 +289,7 @@ fn slices_never_change() {
     assert_eq!(
         digests,
         "9e7c3658 e59c8040 ac304e28 c6102411 43b3fcea 097c8882 8358d616 b3b2e58d d86050d4 102ac385 \
-         d86012fa 11c4cac0 99e4bc8f 4585e590 85ef363f b3134d0c"
+         f0a234dd 50b0bc30 f6a5ec43 e8bdd83e 74f2f65a e7781e9e"
     );
 }
 

@@ -22,8 +22,8 @@ use super::{
     cache::{DiskPlanInput, Mode, Readable, SampleCache},
     heritage::Heritage,
     tasks::{
-        ComingSlice, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Target,
-        Task, ValidationPart,
+        Begun, ComingSlice, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan,
+        Target, Task, ValidationPart,
     },
     trainers::{ArrivingSlice, Repeats},
 };
@@ -60,7 +60,7 @@ pub struct EpochState {
     outgoing: (u64, u64),
     /// Of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
-    first_later_position: Option<usize>,
+    begun: Option<Begun>,
     validation: Vec<ValidationPart>,
     /// The slice that the cache was last turned towards.
     pub coming_slice: Option<ComingSlice>,
@@ -125,7 +125,7 @@ impl EpochState {
             newcomers: Vec::new(),
             outgoing: (0, 0),
             exchange: None,
-            first_later_position: None,
+            begun: None,
             validation: Vec::new(),
             coming_slice: None,
         }
@@ -295,7 +295,9 @@ impl EpochState {
     /// That slice, if the job has rounds.
     pub fn arriving_slice(&self) -> Option<ArrivingSlice<'_>> {
         let samples = self.released_samples().filter(|_| self.spec.rounds() > 1)?;
-        Some(ArrivingSlice { samples, begun: self.first_later_position.unwrap_or(samples.len()) })
+        let (begun, early) =
+            self.begun.as_ref().map_or((samples.len(), &[][..]), |it| (it.all_before, &it.others));
+        Some(ArrivingSlice { samples, begun, early })
     }
 
     /// The same, while a stream in reading order brings that slice.
@@ -463,7 +465,7 @@ impl EpochState {
                 budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
                 exchange: None,
-                first_later_position: self.first_later_position,
+                begun: self.begun.clone(),
                 validation: self.validation.clone(),
             }));
         }
@@ -477,8 +479,8 @@ impl EpochState {
         cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
         let released = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
-        self.first_later_position = plan.first_later_position;
-        let released = &released[..plan.first_later_position.unwrap_or(released.len())];
+        self.begun = plan.begun;
+        let released = &released[..self.begun.as_ref().map_or(released.len(), |it| it.all_before)];
         let mut readable = Readable::AsBefore;
         if let Slice::Unplanned(lease) = self.slice {
             let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });

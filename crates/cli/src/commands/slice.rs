@@ -84,6 +84,7 @@ pub fn run(args: Args) -> Result<()> {
             reshuffle_plan::validation_part(&spec.sizes, &members, &args.worker)
         }
         (Some(epoch), _) if spec.grid.is_some() => {
+            spec.grid.iter().try_for_each(|grid| grid.check_workers(members.count()))?;
             let (grid, dealing) = (Grid::new(spec), Dealing::new(spec, &members));
             let order =
                 grid.order(epoch.checked_add(spec.epoch_offset()).context("no job has such an --epoch")?);

@@ -134,7 +134,7 @@ impl Lot {
     }
 
     /// The band that has this row of the lot.
-    pub(super) fn band_with(&self, row: u32) -> Band<'_> {
+    fn band_with(&self, row: u32) -> Band<'_> {
         let run = &self.runs[self.runs.partition_point(|run| run.first_row <= row) - 1];
         self.band(run.first_band + (row - run.first_row) / run.shape.rows())
     }
@@ -150,8 +150,7 @@ impl Lot {
     /// Where one of its samples is in a pass.
     pub fn locate(&self, tick: Tick, sample: SampleId) -> Whereabouts<'_> {
         let place = self.place_of(tick, sample);
-        let band = self.band_with(place.0 / self.readers);
-        let row = (place.0 - band.places().start) % band.shape().rows();
+        let (band, row) = self.row_with(place);
         Whereabouts { band, row, reader: band.reader_at(tick, place) }
     }
 
@@ -169,27 +168,52 @@ impl Lot {
         Some(self.of_places.with_key(self.key.with(Purpose::Scatter as u64).with(draw)))
     }
 
-    pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
+    /// The holes that fill the lot up to whole rows.
+    fn fillers(&self, tick: Tick) -> impl Iterator<Item = Place> {
         let (ranks, scatter) = (0..self.content.holes(self.readers), self.scatter(tick));
-        let fillers =
-            ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))));
-        fillers.chain(self.dropped.iter().map(move |&sample| self.place_of(tick, sample)))
+        ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))))
     }
 
-    /// How many rows of the endless list have been read when a round of the epoch begins.
-    fn rows_before(&self, epoch: Epoch, round: u32, rounds: u32) -> u128 {
-        let Some(epochs) = epoch.checked_sub(self.content.first_epoch).map(u128::from) else { return 0 };
-        let (one, rounds) = (u128::from(Weight::ONE.millionths()), u128::from(rounds));
-        let each_epoch = u128::from(self.content.weight.millionths()) * u128::from(self.rows());
-        let (whole, rest) = (epochs * each_epoch / one, epochs * each_epoch % one);
-        whole + (rest * rounds + u128::from(round) * each_epoch) / (one * rounds)
+    pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
+        self.fillers(tick).chain(self.dropped.iter().map(move |&sample| self.place_of(tick, sample)))
     }
 
-    /// For each round of the epoch, what it reads of each pass.
+    /// The band that has a place, and its row there.
+    pub(super) fn row_with(&self, Place(place): Place) -> (Band<'_>, u32) {
+        let band = self.band_with(place / self.readers);
+        (band, (place - band.places().start) % band.shape().rows())
+    }
+
+    /// How many rows of the endless list have been read after so many epochs of the lot's own.
+    ///
+    /// The weight gives a number of rows, which is rounded down. But where the pass so far has had so many holes that
+    /// the lot would lag by more than a row's samples, it is rounded up.
+    fn rows_after(&self, epochs: u128) -> u128 {
+        let (one, rows) = (u128::from(Weight::ONE.millionths()), u128::from(self.rows()));
+        let millionths = epochs * u128::from(self.content.weight.millionths());
+        let (passes, fraction) = (millionths / one, millionths % one);
+        let (read, samples) = (fraction * rows / one, self.content.ids.end - self.content.ids.start);
+        let lags_with = |holes: usize| {
+            fraction * u128::from(samples) + holes as u128 * one > (read + 1) * u128::from(self.readers) * one
+        };
+        let lags = lags_with(self.content.holes(self.readers) as usize)
+            && lags_with(self.pass((passes % TICKS) as Tick).fillers_before(read as u32));
+        passes * rows + read + u128::from(lags)
+    }
+
+    /// The rows of the endless list that the epoch reads.
+    fn rows_of(&self, epoch: Epoch) -> Range<u128> {
+        let epochs = epoch.checked_sub(self.content.first_epoch).map(u128::from);
+        epochs.map_or(0..0, |epochs| self.rows_after(epochs)..self.rows_after(epochs + 1))
+    }
+
+    /// For each round of the epoch, what it reads of each pass. A round's share is rounded up, since some readers of
+    /// a mixture come to a row before the others.
     pub(super) fn read_in(&self, epoch: Epoch, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
-        let (rows, mut last) = (u128::from(self.rows()), None::<Arc<Pass>>);
-        let of_round = |round| {
-            let [mut from, end] = [round, round + 1].map(|round| self.rows_before(epoch, round, rounds));
+        let (rows, read, mut last) = (u128::from(self.rows()), self.rows_of(epoch), None::<Arc<Pass>>);
+        let edge = |round| read.start + ((read.end - read.start) * u128::from(round)).div_ceil(rounds.into());
+        let of_round = |round: u32| {
+            let [mut from, end] = [round, round + 1].map(edge);
             let mut parts = Vec::new();
             while from < end {
                 let (tick, first) = ((from / rows % TICKS) as Tick, from % rows);
@@ -205,7 +229,7 @@ impl Lot {
 
     /// Each band's last tick before the epoch, if it has had one.
     pub(super) fn ticks_before(&self, epoch: Epoch) -> Vec<Option<Tick>> {
-        let (read, rows) = (self.rows_before(epoch, 0, 1), u128::from(self.rows()));
+        let (read, rows) = (self.rows_of(epoch).start, u128::from(self.rows()));
         let tick = (read / rows % TICKS) as Tick;
         let mut ticks = vec![tick.checked_sub(1); self.bands as usize];
         for (band, _) in self.pass(tick).bands(0..(read % rows) as u32) {
@@ -252,6 +276,16 @@ impl<'a> Pass<'a> {
                 (band, row - band.first_row())
             }
         }
+    }
+
+    /// How many of the lot's fillers are in so many first rows of the pass.
+    fn fillers_before(&self, rows: u32) -> usize {
+        let mut read = vec![0; self.lot.bands as usize];
+        for (band, rows) in self.bands(0..rows) {
+            read[(band.index() - self.lot.first_band) as usize] = rows.end;
+        }
+        let fillers = self.lot.fillers(self.tick).map(|place| self.lot.row_with(place));
+        fillers.filter(|(band, row)| *row < read[(band.index() - self.lot.first_band) as usize]).count()
     }
 
     /// These rows of the pass, as the rows of one band after another.

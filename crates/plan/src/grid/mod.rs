@@ -7,13 +7,14 @@
 //! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
 //! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
 //! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
-//! | step | the next sample of every reader | `order`, `table` |
+//! | step | the next sample of every reader | `order`, `mix`, `table` |
 
 mod band;
 mod changes;
 mod choice;
 mod dealing;
 mod lot;
+mod mix;
 mod order;
 mod seat;
 mod shape;
@@ -30,7 +31,7 @@ pub use self::{
     changes::{Addition, CorpusChange, OrderKey, Removal},
     dealing::Dealing,
     lot::{Arrangement, Content, Lot, Whereabouts},
-    order::{Drawn, Order},
+    order::{Columns, Drawn, Order},
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},

@@ -1,13 +1,16 @@
 //! The reading order: which row each reader reads at each step of an epoch.
 //!
-//! A step is the next sample of every reader, so neither it nor a global batch depends on the membership. Within a
-//! round, lots take turns by one even pattern, which each reader enters at a place of its own. Each reader shuffles
-//! its rows within a lot and pass.
+//! A step is the next sample of every reader, so neither it nor a global batch depends on the membership. Sources take
+//! turns by one [`Mix`] for the whole epoch. Each reader shuffles a source's rows within a round and pass.
 
-use std::{cmp::Ordering, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
-use super::{Band, BandIx, Grid, Reader, Step, Tick, lot::Pass};
-use crate::{Epoch, Permutation, RandomKey, SampleId, search::first_where};
+use super::{
+    BandIx, Grid, Reader, Step, Tick,
+    lot::Pass,
+    mix::{Mix, Turn},
+};
+use crate::{Epoch, Permutation, RandomKey, SampleId};
 
 /// One use of a sample: what is trained on. A sample that is repeated may be drawn twice for one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,115 +19,122 @@ pub struct Drawn {
     /// Which pass over its lot this is.
     pub tick: Tick,
     pub step: Step,
+    /// The one that delivers it. In a mixture, up to one row of each source comes in a round before its step's.
+    pub round: u32,
     pub reader: Reader,
     pub band: BandIx,
     pub row: u32,
 }
 
 pub struct Order<'a> {
-    rounds: Vec<Round<'a>>,
+    mix: Mix,
+    /// In the order of their turns.
+    decks: Vec<Deck<'a>>,
+    /// For each round, the steps that can be read once it is whole.
+    steps_by_round: Vec<Step>,
 }
 
-struct Round<'a> {
-    steps: Range<Step>,
+/// Rows that a reader shuffles together: what one round reads of one pass over a source.
+struct Deck<'a> {
+    first_turn: Turn,
+    round: u32,
     key: RandomKey,
-    /// From the readers to the places at which they enter the pattern.
-    entries: Permutation,
-    pattern: Pattern,
-    /// For each lot, what the round reads of each pass.
-    lots: Vec<Vec<(Arc<Pass<'a>>, Range<u32>)>>,
+    /// Any permutation of its rows, from which each reader's is quick to make.
+    of_rows: Permutation,
+    /// For each lot: how many rows come before its own, its pass, and its first row there.
+    lots: Vec<(u32, Arc<Pass<'a>>, u32)>,
 }
 
 impl<'a> Order<'a> {
     pub(super) fn new(grid: &'a Grid, epoch: Epoch) -> Self {
-        let mut read =
-            Vec::from_iter(grid.lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
-        let mut first_step = 0;
-        let round = |round: u32| {
-            let lots = Vec::from_iter(read.iter_mut().flat_map(Iterator::next));
-            let rows = lots.iter().map(|parts| parts.iter().map(|(_, rows)| rows.len() as u32).sum());
-            let (pattern, key) =
-                (Pattern::new(rows.collect()), grid.order_key.with(epoch).with(round.into()));
-            let steps = first_step..first_step + pattern.rows.iter().sum::<u32>();
-            first_step = steps.end;
-            Round { steps, key, entries: Permutation::new(key.named("entry"), grid.readers), pattern, lots }
-        };
-        Self { rounds: (0..grid.rounds).map(round).collect() }
+        let (key, rounds) = (grid.order_key.with(epoch), grid.rounds as usize);
+        let (mut decks, mut turns, mut delivered) = (Vec::new(), 0, Vec::new());
+        for lots in grid.lots.chunk_by(|one, other| one.content().source == other.content().source) {
+            let mut read = Vec::from_iter(lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
+            let first_turn = turns;
+            for round in 0..grid.rounds {
+                let mut parts = Vec::from_iter(read.iter_mut().flat_map(Iterator::next).flatten());
+                parts.sort_by_key(|(pass, _)| pass.tick);
+                for parts in parts.chunk_by(|(one, _), (other, _)| one.tick == other.tick) {
+                    let key = key.with(round.into()).with(lots[0].content().source as u64);
+                    let deck = Deck::new(turns, round, key.with(parts[0].0.tick), parts);
+                    turns += deck.of_rows.size();
+                    decks.push(deck);
+                }
+                delivered.push(turns - first_turn);
+            }
+        }
+        let by_round = |round: usize| delivered[round..].iter().step_by(rounds).copied();
+        let mix = Mix::new(by_round(rounds - 1), grid.readers, key.named("mix"));
+        let steps_by_round = (0..rounds).map(|round| mix.steps_within(by_round(round))).collect();
+        Self { mix, decks, steps_by_round }
     }
 
     /// The same for every reader.
     pub fn steps(&self) -> Step {
-        self.rounds.last().map_or(0, |round| round.steps.end)
+        self.mix.steps()
     }
 
-    /// The steps of each round.
+    /// For each round, the steps that it makes whole.
     pub fn rounds(&self) -> impl ExactSizeIterator<Item = Range<Step>> {
-        self.rounds.iter().map(|round| round.steps.clone())
+        let mut first = 0;
+        self.steps_by_round.iter().map(move |&end| std::mem::replace(&mut first, end)..end)
     }
 
-    /// The band, its tick and its row that the reader reads at this step.
-    pub fn row(&self, reader: Reader, step: Step) -> (Band<'a>, Tick, u32) {
-        let round = &self.rounds[self.rounds.partition_point(|round| round.steps.end <= step)];
-        let (lot, mut place) = round.pattern.at(|| round.entries.forward(reader), step - round.steps.start);
-        for (pass, rows) in &round.lots[lot] {
-            let count = rows.len() as u32;
-            if place < count {
-                let key = round.key.with(lot as u64).with(pass.tick).with(reader.into());
-                let (band, row) = pass.row(rows.start + Permutation::new(key, count).forward(place));
-                return (band, pass.tick, row);
-            }
-            place -= count;
-        }
-        unreachable!("the pattern has a turn for each row")
+    /// The first round after which every reader can take this step.
+    pub fn round_of(&self, step: Step) -> u32 {
+        self.steps_by_round.partition_point(|&end| end <= step) as u32
     }
 
-    /// `None` where the corpus has a hole.
-    pub fn draw(&self, reader: Reader, step: Step) -> Option<Drawn> {
-        let (band, tick, row) = self.row(reader, step);
-        Some(Drawn { sample: band.sample(tick, row, reader)?, tick, step, reader, band: band.index(), row })
+    /// What these readers train on. For a mixture, its cost goes by the steps.
+    pub fn of<'b>(&'b self, readers: &'b [Reader]) -> Columns<'b> {
+        Columns { order: self, readers, schedules: self.mix.schedules(readers) }
     }
 
     /// What these readers train on from a step to the epoch's end, step by step.
-    pub fn slice(&self, readers: &[Reader], from_step: Step) -> impl Iterator<Item = Drawn> {
-        (from_step..self.steps())
-            .flat_map(move |step| readers.iter().filter_map(move |&reader| self.draw(reader, step)))
+    pub fn slice<'b>(&'b self, readers: &'b [Reader], from_step: Step) -> impl Iterator<Item = Drawn> {
+        let (columns, width) = (self.of(readers), readers.len() as u64);
+        (u64::from(from_step) * width..u64::from(self.steps()) * width)
+            .filter_map(move |cell| columns.draw((cell % width) as usize, (cell / width) as Step))
+    }
+
+    /// What the reader may need from this step on, and not before. With one source, that is just the step's sample.
+    pub fn first_due_at(&self, reader: Reader, step: Step) -> impl Iterator<Item = Drawn> {
+        self.mix.first_due_at(step).filter_map(move |turn| self.draw(reader, turn, step))
+    }
+
+    fn draw(&self, reader: Reader, turn: Turn, step: Step) -> Option<Drawn> {
+        let deck = &self.decks[self.decks.partition_point(|deck| deck.first_turn <= turn) - 1];
+        let place = deck.of_rows.with_key(deck.key.with(reader.into())).forward(turn - deck.first_turn);
+        let (before, pass, first) = &deck.lots[deck.lots.partition_point(|lot| lot.0 <= place) - 1];
+        let ((band, row), tick) = (pass.row(first + place - before), pass.tick);
+        let sample = band.sample(tick, row, reader)?;
+        Some(Drawn { sample, tick, step, round: deck.round, reader, band: band.index(), row })
     }
 }
 
-/// The order in which lots take turns, by Sainte-Laguë's method: the k-th of a lot's n rows comes at (k + 1/2) / n.
-struct Pattern {
-    /// Of each lot.
-    rows: Vec<u32>,
-    /// Each is a lot and a row of it. Empty if there is only one lot.
-    turns: Vec<(u32, u32)>,
+impl<'a> Deck<'a> {
+    fn new(first_turn: Turn, round: u32, key: RandomKey, parts: &[(Arc<Pass<'a>>, Range<u32>)]) -> Self {
+        let (mut lots, mut count) = (Vec::new(), 0);
+        for (pass, rows) in parts {
+            lots.push((count, pass.clone(), rows.start));
+            count += rows.len() as u32;
+        }
+        Self { first_turn, round, key, of_rows: Permutation::new(key, count), lots }
+    }
 }
 
-impl Pattern {
-    fn new(rows: Vec<u32>) -> Self {
-        let mut pattern = Self { rows, turns: Vec::new() };
-        if pattern.rows.len() > 1 {
-            let of_lot = |(lot, &rows): (u32, &u32)| (0..rows).map(move |row| (lot, row));
-            let mut turns = Vec::from_iter((0..).zip(&pattern.rows).flat_map(of_lot));
-            turns.sort_by(|&one, &other| pattern.compare(one, other));
-            pattern.turns = turns;
-        }
-        pattern
-    }
+/// The reading order of some readers, with a column for each.
+pub struct Columns<'a> {
+    order: &'a Order<'a>,
+    readers: &'a [Reader],
+    schedules: Option<Vec<Vec<Turn>>>,
+}
 
-    fn compare(&self, (lot, row): (u32, u32), (other_lot, other_row): (u32, u32)) -> Ordering {
-        let scaled = |row: u32, by: u32| (2 * u64::from(row) + 1) * u64::from(self.rows[by as usize]);
-        (scaled(row, other_lot), lot).cmp(&(scaled(other_row, lot), other_lot))
-    }
-
-    /// For a reader that has come so many steps from its entry: whose turn it is, and how many that lot has had.
-    fn at(&self, entry: impl FnOnce() -> u32, steps: u32) -> (usize, u32) {
-        if self.turns.is_empty() {
-            return (0, steps);
-        }
-        let entry = entry() as usize % self.turns.len();
-        let (lot, row) = self.turns[(entry + steps as usize) % self.turns.len()];
-        let rows = self.rows[lot as usize];
-        let skipped = first_where(0..rows, |row| self.compare((lot, row), self.turns[entry]).is_ge());
-        (lot as usize, (row + rows - skipped) % rows)
+impl Columns<'_> {
+    /// `None` where the corpus has a hole.
+    pub fn draw(&self, column: usize, step: Step) -> Option<Drawn> {
+        let turn = self.schedules.as_ref().map_or(step, |schedules| schedules[column][step as usize]);
+        self.order.draw(self.readers[column], turn, step)
     }
 }

@@ -129,7 +129,7 @@ impl GridSpec {
         require(readers >= least, GridError::TooFewReaders { least })?;
         let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {
             let has_a_row =
-                |lot: Range<_>| source.weight.times(u64::div_ceil(lot.end - lot.start, readers)) > 0;
+                |Range { start, end }| source.weight.times(end - start) >= readers.min(end - start);
             source.added_at.is_none() && cut_into_lots(ids.clone()).any(has_a_row)
         };
         require(sources.iter().any(is_always_read), GridError::EmptyEpochs)
@@ -145,11 +145,13 @@ impl GridSpec {
         if workers <= readers { Ok(()) } else { Err(GridError::TooManyWorkers { readers, workers }) }
     }
 
-    /// No epoch has more steps. One has fewer, by up to one for each lot, if a weight is not whole.
+    /// No epoch has more steps. One has fewer, by up to three for each lot, if a weight's share of its rows is not whole.
     pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
         let steps = |weight: Weight, lot: Range<SampleId>| {
-            let rows = (lot.end - lot.start).div_ceil(self.readers.into());
-            (rows * u64::from(weight.0)).div_ceil(Weight::ONE.0.into())
+            let (samples, readers, one) = (lot.end - lot.start, self.readers.into(), Weight::ONE.0.into());
+            let millionths = samples.div_ceil(readers) * u64::from(weight.0);
+            let makes_up_for_holes = !samples.is_multiple_of(readers) && !millionths.is_multiple_of(one);
+            millionths.div_ceil(one) + u64::from(makes_up_for_holes)
         };
         let sources = self.sources_of(sizes).into_iter();
         sources.flat_map(|(it, ids)| cut_into_lots(ids).map(move |lot| steps(it.weight, lot))).sum()

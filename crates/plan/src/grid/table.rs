@@ -28,6 +28,9 @@ pub struct StepTable {
     pub most_holes: u32,
     /// Of all readers together.
     pub all_holes: u64,
+    /// The positions whose samples come in a round before their step's, each with that round. Only workers need them.
+    #[serde(skip)]
+    pub early: Vec<(usize, u32)>,
 }
 
 impl StepTable {
@@ -69,21 +72,31 @@ impl Grid {
         let (order, width) = (self.order(epoch), readers.len() as u64);
         let threads = threads_for((u64::from(order.steps()) * width).div_ceil(SAMPLES_A_THREAD)) as u64;
         let edge = |part: u64| (u64::from(order.steps()) * part / threads) as Step;
+        let columns = order.of(readers);
         let parts = in_parallel(Vec::from_iter(0..threads), |part| {
-            let (mut samples, mut holes) = (Vec::new(), Vec::new());
-            let cells =
-                (edge(part)..edge(part + 1)).flat_map(|step| readers.iter().map(move |&it| (step, it)));
-            for (cell, (step, reader)) in (u64::from(edge(part)) * width..).zip(cells) {
-                match order.draw(reader, step) {
-                    None => holes.push(cell),
-                    Some(drawn) if step >= from_step => samples.push(drawn.sample),
-                    Some(_) => {}
+            let (mut samples, mut holes, mut early) = (Vec::new(), Vec::new(), Vec::new());
+            for step in edge(part)..edge(part + 1) {
+                let round = order.round_of(step);
+                for column in 0..readers.len() {
+                    match columns.draw(column, step) {
+                        None => holes.push(u64::from(step) * width + column as u64),
+                        Some(drawn) if step >= from_step => {
+                            early.extend((drawn.round < round).then_some((samples.len(), drawn.round)));
+                            samples.push(drawn.sample);
+                        }
+                        Some(_) => {}
+                    }
                 }
             }
-            (samples, holes)
+            (samples, holes, early)
         });
-        let (samples, holes): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-        let (samples, holes) = (samples.concat(), holes.concat());
+        let mut samples = Vec::with_capacity(parts.iter().map(|(samples, ..)| samples.len()).sum());
+        let (mut holes, mut early) = (Vec::new(), Vec::new());
+        for (more_samples, more_holes, more_early) in parts {
+            early.extend(more_early.into_iter().map(|(position, round)| (samples.len() + position, round)));
+            samples.extend(more_samples);
+            holes.extend(more_holes);
+        }
         let (steps, counts) = (from_step.min(order.steps())..order.steps(), self.holes_by_reader(epoch));
         let (most_holes, all_holes) =
             (counts.iter().max().map_or(0, |&most| most as u32), counts.iter().sum());
@@ -96,6 +109,7 @@ impl Grid {
                 holes,
                 most_holes,
                 all_holes,
+                early,
             },
         )
     }
@@ -110,8 +124,7 @@ impl Grid {
         for lot in &self.lots {
             for (pass, _) in lot.read_in(epoch, 1).concat() {
                 for place in lot.holes(pass.tick) {
-                    let band = lot.band_with(place.0 / self.readers);
-                    let row = (place.0 - band.places().start) % band.shape().rows();
+                    let (band, row) = lot.row_with(place);
                     if read.get(&(band.index(), pass.tick)).is_some_and(|rows| rows.contains(&row)) {
                         holes[band.reader_at(pass.tick, place) as usize] += 1;
                     }

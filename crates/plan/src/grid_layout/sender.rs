@@ -91,7 +91,7 @@ impl SegmentPlanner<'_> {
         }
         draws.sort_by_key(|&(turn, ..)| turn);
         let first_tick = |sample| self.plan.clocks.draws(self.grid, sample).next().map(|(tick, _)| tick);
-        let drawn = draws.into_iter().filter_map(|(_, reader, step)| order.draw(reader, step));
+        let drawn = draws.into_iter().flat_map(|(_, reader, step)| order.first_due_at(reader, step));
         let read = drawn.filter(|it| self.reads_one_pass || first_tick(it.sample) == Some(it.tick));
         let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| first_tick(it).is_none());
         read.map(|it| it.sample).chain(unread).filter_map(|it| self.to_holders(stream, it)).for_each(emit);

@@ -95,11 +95,11 @@ impl Slices {
         };
         let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
         let order = grid.order(portion.epoch);
-        let of_round = |steps: std::ops::Range<u32>| {
-            let drawn = order.slice(dealing.readers(index), steps.start);
-            sorted(drawn.take_while(|it| it.step < steps.end).map(|it| it.sample).collect())
-        };
-        Ok(order.rounds().map(of_round).collect())
+        let mut rounds = vec![BinaryHeap::new(); order.rounds().len()];
+        for drawn in order.slice(dealing.readers(index), 0) {
+            rounds[drawn.round as usize].push(drawn.sample);
+        }
+        Ok(rounds.into_iter().map(sorted).collect())
     }
 
     /// The most of its slice that the worker must hold at once.
@@ -153,7 +153,8 @@ impl Slices {
         let (grid, width) = (Grid::new(&self.spec), readers.len() as u64);
         let (order, cells) =
             (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
-        let draw = |cell: u64| order.draw(readers[(cell % width) as usize], (cell / width) as u32);
+        let columns = order.of(readers);
+        let draw = |cell: u64| columns.draw((cell % width) as usize, (cell / width) as u32);
         let listed = cells.filter(|cell| !holes.contains(cell)).map(|cell| draw(cell).map(|it| it.sample));
         ensure!(
             listed.eq(slice.iter().copied().map(Some)),

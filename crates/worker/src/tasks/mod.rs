@@ -27,8 +27,8 @@ pub use self::{
     },
     list::{ListCause, ListTask, Listed},
     plan::{
-        ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source, Target,
-        ValidationPart,
+        Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
+        Target, ValidationPart,
     },
     serve::{ServeTask, Served},
     task::{

@@ -68,8 +68,8 @@ pub struct EpochPlan {
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
-    /// While rounds of the released slice are yet to begin: the first position of those.
-    pub first_later_position: Option<usize>,
+    /// Present while rounds of the released slice are yet to begin.
+    pub begun: Option<Begun>,
     /// The samples of the coming slice that are not in the released one. If it is the released one, all of
     /// them, in training order.
     pub newcomers: Vec<SampleId>,
@@ -77,6 +77,14 @@ pub struct EpochPlan {
     pub exchange: Option<ExchangePlan>,
     /// Under the release's membership, and under the target's if that is another.
     pub validation: Vec<ValidationPart>,
+}
+
+/// The positions of a slice whose rounds have begun to arrive.
+#[derive(Clone)]
+pub struct Begun {
+    pub all_before: usize,
+    /// A mixture has a few more.
+    pub others: Vec<usize>,
 }
 
 /// This worker's part of the validation split under one membership.
@@ -173,7 +181,7 @@ impl PlanTask {
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
         let plan = EpochPlan {
-            first_later_position: self.first_later_position(released.as_ref()),
+            begun: self.begun(released.as_ref()),
             released,
             coming,
             share,
@@ -210,10 +218,12 @@ impl PlanTask {
             .collect()
     }
 
-    fn first_later_position(&self, released: Option<&SlicePlan>) -> Option<usize> {
+    fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {
         let (portion, _) = self.target.goal.as_ref().filter(|_| self.target.is_filling)?;
-        let step = Itinerary::new(&self.spec, portion.epoch).step_after(self.target.leg.round)?;
-        Some(released?.steps.as_ref()?.positions_before(step))
+        let (steps, round) = (released?.steps.as_ref()?, self.target.leg.round);
+        let all_before = steps.positions_before(Itinerary::new(&self.spec, portion.epoch).step_after(round)?);
+        let others = steps.early.iter().filter(|&&(position, of)| position >= all_before && of <= round);
+        Some(Begun { all_before, others: others.map(|&(position, _)| position).collect() })
     }
 
     fn validation(&self) -> Vec<ValidationPart> {

@@ -53,6 +53,8 @@ pub struct ArrivingSlice<'a> {
     pub samples: &'a [SampleId],
     /// The positions before this are in rounds that have begun to arrive.
     pub begun: usize,
+    /// So are these later ones.
+    pub early: &'a [usize],
 }
 
 pub enum Admission {
@@ -87,7 +89,7 @@ impl Rounds {
             if has_left {
                 return cache.unpin_all();
             }
-            let positions = discards.first_heard()..slice.begun;
+            let positions = (discards.first_heard()..slice.begun).chain(slice.early.iter().copied());
             cache.pin_only(
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
