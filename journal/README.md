@@ -25,6 +25,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A forecast from the real planner](a-forecast-from-the-real-planner.md): how `plan` comes within 2%
 - [Forecasting a network, and idle time](forecasting-a-network-and-idle-time.md): which transport `plan` recommends, and how long trainers wait
 - [The grid's planner](the-grid-planner.md): what is pinned, its forecast, and its multicast groups
+- [Even mixtures](even-mixtures.md): proportions within two samples in any stretch, by edge colouring
 - [A job whose corpus or order changes](a-job-that-changes.md): mixtures, additions, removals and second jobs
 - [Warnings from the forecast](warnings-from-the-forecast.md): telling a job that it will gain little
 

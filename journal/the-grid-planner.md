@@ -18,7 +18,7 @@ of that had to be in its first version.
   Lots are ranges of sizes, not of shards, so they give a sender no locality in the store. That would take another ranking of ids, and so a manifest that depends on the scheme.
 - **A cut lot's bands go in a plain shuffle.** We had meant to spread sizes evenly over each pass. But every lot whose passes are cut is scattered, so its bands have no sizes to spread.
 - **A cut lot holds back the unread part of one band,** where two whole bands would be safe in the worst case. At 312 rows in 8 rounds that is 2% of the disk in place of 8% (derived). Runs in 8 rounds fetched nothing, and one at weight 0.3 and sigma 1 fetched 0.1% of its bytes.
-- **Lots take turns by Sainte-Laguë's method,** from a table of 8 bytes a step that a job of one lot does without. A tree of Bresenham lines needs no table, but its error grows with the number of lots. We did not build it.
+- **Lots first took turns by Sainte-Laguë's method.** That proved uneven for rare sources: see [even mixtures](even-mixtures.md).
 
 A slice of 2 million out of 2 billion takes 1.3 CPU seconds from nothing, at any epoch, and 0.05 s of that goes on choosing shapes. Threads share it.
 

@@ -50,6 +50,12 @@ def test_a_wiped_worker_and_a_smaller_membership_heal(up, corpus):
     assert later[-1] < 1.05 * calm
 
 
+def test_slice_refuses_more_members_than_readers(up, corpus):
+    cluster = up(2, "--readers", 2)
+    with pytest.raises(AssertionError, match="--readers 2 is fewer than 3 workers"):
+        cluster.command("slice", "--epoch", 0, "--worker", "w0", "--members", "w0,w1,w2")
+
+
 def test_xors_outlast_a_restart_of_every_node(up, corpus):
     cluster = up(6, "--readers", 12)
     for epoch in range(4):

@@ -1,5 +1,6 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
+import json
 from itertools import islice
 
 import pytest
@@ -41,6 +42,18 @@ def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
     listed = [list(zip(part.keys, part.sizes, strict=True)) for part in parts]
     assert listed == [[(key, len(it)) for key, it in samples] for samples in in_parallel(read, parts)]
     assert passes(cluster, corpus, range(1))[0] < 1.08
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_the_sizes_of_compressed_rows_come_without_them(up, tmp_path, transport):
+    (folder := tmp_path / "rows").mkdir()
+    lines = [json.dumps({"text": f"row {row} " * (20 + row % 97)}) + "\n" for row in range(2399)]
+    (folder / "rows.jsonl").write_text("".join(lines))
+    source = ["--source", f"text={folder}"] * (transport == "multicast")
+    cluster = up(2, *SMALL_DISKS, "--transport", transport, *source, corpus=folder)
+    parts = cluster.epoch(0).values()
+    sizes = [list(part.sizes) for part in parts]
+    assert sizes == [[len(it) for _, it in samples] for samples in in_parallel(read, parts)]
 
 
 def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):

@@ -35,6 +35,10 @@ impl Corpus for LazyCorpus {
         Ok(Label::of(sample, sample.to_string(), self.bytes(sample)))
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        Ok(self.label(sample)?.size)
+    }
+
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         into.copy_from_slice(&self.bytes(label.sample)[offset as usize..][..into.len()]);
         Ok(())

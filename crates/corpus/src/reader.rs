@@ -205,6 +205,11 @@ impl Corpus for FileCorpus {
         Ok(self.manifest.label(sample)?)
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        let entry = self.manifest.entry(sample)?;
+        Ok(entry.uncompressed_size.unwrap_or(entry.size))
+    }
+
     /// Only the label's id is trusted.
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         Ok(self.find(label.sample)?.1.read_by_name(offset, into)?)
@@ -268,6 +273,10 @@ impl Corpus for SyntheticCorpus {
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         Ok(self.manifest.label(sample)?)
+    }
+
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        Ok(self.label(sample)?.size)
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {

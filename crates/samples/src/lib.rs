@@ -11,6 +11,9 @@ pub trait Corpus: Send + Sync {
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError>;
 
+    /// The sample's length as trainers get it. Its label has the stored one, which compression may have made less.
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError>;
+
     /// Fills all of `into` from `offset` in the sample. The bytes are unverified: the caller hashes them.
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError>;
 

@@ -260,6 +260,9 @@ fn open_block<'a>(
     let (labels, readers) =
         item.samples.iter().map(|&sample| corpus.open(sample)).collect::<Result<_, _>>()?;
     let mut header = Header::new(labels, item.packets.clone(), stripe);
+    for (size, &sample) in header.original_sizes.iter_mut().zip(&item.samples) {
+        *size = corpus.original_size(sample)?;
+    }
     let start = item.span.as_ref().map_or(0, |span| span.start);
     while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {
         header.stripe += 1;

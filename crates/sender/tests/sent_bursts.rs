@@ -60,6 +60,10 @@ impl Corpus for CountingCorpus {
         Ok(Label { sample, ..self.label.clone() })
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        Ok(self.label(sample)?.size)
+    }
+
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         if self.is_down.load(Ordering::Relaxed) {
             return Err(ReadError::new(Recovery::Retry, "cannot read the corpus for now: an outage"));

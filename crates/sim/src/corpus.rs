@@ -137,6 +137,10 @@ impl Corpus for MemoryCorpus {
         self.labels.get(sample as usize).cloned().ok_or_else(unknown)
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        Ok(self.label(sample)?.size)
+    }
+
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         self.attempt()?;
         into.copy_from_slice(&self.content(label.sample)[offset as usize..][..into.len()]);

@@ -183,6 +183,10 @@ impl Corpus for Zeros {
         Ok(Label::of(sample, sample.to_string(), &[0]))
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        Ok(self.label(sample)?.size)
+    }
+
     fn read_at(&self, _: &Label, _: u64, into: &mut [u8]) -> Result<(), ReadError> {
         into.fill(0);
         Ok(())

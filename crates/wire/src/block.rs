@@ -3,7 +3,8 @@
 //! Most groups fit in one block. Huge samples are cut into stripes at the same offsets, and each stripe
 //! decodes by itself, so nobody ever holds more than a block in memory. A block names no epoch and no
 //! sender's intent: whoever wants one of its samples may take it, whenever it arrives. A braid's block also names
-//! samples that are in none of its packets, for receivers that make them with stored XORs. A block may even be labels alone.
+//! samples that are in none of its packets, for receivers that make them with stored XORs. A block may even be labels alone:
+//! in place of a payload, it then has each sample's length before compression.
 //!
 //! ```text
 //! form + samples - 1, u8 | for each sample: id, size, hash, key | if listed: count, packets, stripe | payload
@@ -55,13 +56,16 @@ pub struct Header {
     /// Each packet is the XOR of the samples whose bits are set.
     pub packets: SmallVec<[Mask; 4]>,
     pub stripe: u32,
+    /// If there are no packets, each sample's length before compression. Otherwise empty, since its bytes tell.
+    pub original_sizes: Vec<u64>,
     /// If there are any, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked theirs.
     joint_hashes: SmallVec<[[u8; 32]; 1]>,
 }
 
 impl Header {
     pub fn new(labels: Vec<Label>, packets: SmallVec<[Mask; 4]>, stripe: u32) -> Self {
-        let mut header = Self { labels, packets, stripe, joint_hashes: SmallVec::new() };
+        let original_sizes = labels.iter().take_while(|_| packets.is_empty()).map(|it| it.size).collect();
+        let mut header = Self { labels, packets, stripe, original_sizes, joint_hashes: SmallVec::new() };
         if let Some(form) = header.joint_form() {
             let parts = header.labels.chunks(joint_samples(form, header.labels.len()));
             header.joint_hashes = parts.map(|part| joint_hash(part.iter().map(|label| label.hash))).collect();
@@ -110,6 +114,9 @@ impl Header {
             }
             put_varint(self.stripe.into(), out);
         }
+        for &size in &self.original_sizes {
+            put_varint(size, out);
+        }
     }
 
     /// The header of a whole block, and where its payload begins.
@@ -156,7 +163,7 @@ impl Header {
         }
         let parts = if is_joint { samples / joint_samples(form, samples) } else { 0 };
         let joint_hashes = (0..parts).map(|_| take_hash(bytes)).collect::<Option<_>>()?;
-        let (packets, stripe) = match form {
+        let (packets, stripe): (SmallVec<_>, _) = match form {
             PLAIN if samples == 1 => (sum(1).collect(), 0),
             CHAIN | JOINT_CHAIN => (chain(samples).collect(), 0),
             JOINT_PLAIN => (each_alone(samples).collect(), 0),
@@ -168,7 +175,9 @@ impl Header {
             }
             _ => return None,
         };
-        let header = Self { labels, packets, stripe, joint_hashes };
+        let sizes = if packets.is_empty() { samples } else { 0 };
+        let original_sizes = (0..sizes).map(|_| take_varint(bytes)).collect::<Option<_>>()?;
+        let header = Self { labels, packets, stripe, original_sizes, joint_hashes };
         (header.is_valid() && (!is_joint || header.joint_form() == Some(form))).then_some(header)
     }
 

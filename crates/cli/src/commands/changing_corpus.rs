@@ -110,6 +110,11 @@ impl Corpus for ChangingCorpus {
         self.with_the_corpus(|corpus| corpus.label(sample))
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        self.check(sample)?;
+        self.with_the_corpus(|corpus| corpus.original_size(sample))
+    }
+
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
         if sample < self.first_samples { self.first.open(sample) } else { open_by_label(self, sample) }

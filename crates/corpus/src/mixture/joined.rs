@@ -61,6 +61,11 @@ impl Corpus for Joined {
         Ok(member.relabelled(sample, member.corpus.label(own_id)?))
     }
 
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        let (member, own_id) = self.locate(sample)?;
+        self.members[member].corpus.original_size(own_id)
+    }
+
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         let (member, own_id) = self.locate(sample)?;
         let member = &self.members[member];

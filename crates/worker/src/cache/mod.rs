@@ -66,7 +66,7 @@ pub struct SampleCache {
     erasure: Erasure,
     plans: u64,
     /// Those that have come alone.
-    labels: Vec<Label>,
+    labels: Vec<(Label, u64)>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -210,14 +210,15 @@ impl SampleCache {
 
     pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
         if block.header.packets.is_empty() {
-            self.labels.extend(block.header.labels);
+            self.labels.extend(block.header.labels.into_iter().zip(block.header.original_sizes));
             self.labels.truncate(MAX_FETCH_SAMPLES);
             return Ok(());
         }
         self.backlog.accept(block, &self.contents)
     }
 
-    pub fn take_labels(&mut self) -> Vec<Label> {
+    /// Each has its sample's length before compression.
+    pub fn take_labels(&mut self) -> Vec<(Label, u64)> {
         std::mem::take(&mut self.labels)
     }
 

@@ -206,12 +206,16 @@ impl Listing {
         self.sweep();
     }
 
-    /// Enters the labels of positions that are not listed yet.
-    pub fn name<'a>(&mut self, labels: impl Iterator<Item = (usize, &'a Label)>, cache: &mut SampleCache) {
+    /// Enters the labels and original sizes of positions that are not listed yet.
+    pub fn name<'a>(
+        &mut self,
+        labels: impl Iterator<Item = (usize, &'a (Label, u64))>,
+        cache: &mut SampleCache,
+    ) {
         let (positions, labels): (Vec<_>, Vec<_>) =
             labels.filter(|&(at, _)| self.states[at] == EntryState::Absent).unzip();
-        let entry = |Label { key, hash, size, .. }: &'a Label| {
-            let original_size = (!reshuffle_compression::may_be_compressed(key)).then_some(*size);
+        let entry = |(Label { key, hash, size, .. }, original_size): &'a (Label, u64)| {
+            let original_size = Some(*original_size);
             ListEntry { key, hash, original_size, extents: [(0, *size)][..].into(), is_readable: false }
         };
         match self.list.append(labels.into_iter().map(entry)) {

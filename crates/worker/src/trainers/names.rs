@@ -37,7 +37,7 @@ impl MissingNames {
     ) {
         let labels = cache.take_labels();
         if !labels.is_empty() {
-            let labels: FxHashMap<_, _> = labels.iter().map(|label| (label.sample, label)).collect();
+            let labels: FxHashMap<_, _> = labels.iter().map(|it| (it.0.sample, it)).collect();
             listing.name(self.positions.clone().filter_map(|at| Some((at, *labels.get(&slice[at])?))), cache);
             self.is_listing_until = now + LISTS_WITHIN;
         }
