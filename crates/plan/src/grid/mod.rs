@@ -13,6 +13,7 @@ mod band;
 mod changes;
 mod choice;
 mod dealing;
+mod drops;
 mod lot;
 mod mix;
 mod order;
@@ -30,6 +31,7 @@ pub use self::{
     band::{Band, Braids},
     changes::{Addition, CorpusChange, OrderKey, Removal},
     dealing::Dealing,
+    drops::DroppedCells,
     lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Columns, Drawn, Order},
     seat::{Event, Seat, Time, at},

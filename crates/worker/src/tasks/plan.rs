@@ -6,7 +6,7 @@ use reshuffle_node::Memory;
 use reshuffle_plan::{
     Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId,
     Share, Stream, WorkerIx,
-    grid::{Dealing, Grid, StepTable},
+    grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
 use twox_hash::XxHash3_64;
@@ -131,6 +131,7 @@ pub struct SlicePlan {
     pub rest: Option<RestHeader>,
     /// Present if the job has readers.
     pub steps: Option<Arc<StepTable>>,
+    pub dropped: Arc<DroppedCells>,
     pub repeats: Arc<Repeats>,
 }
 
@@ -161,6 +162,7 @@ impl SlicePlan {
             repeats: if spec.has_plain_epochs() { Arc::default() } else { Repeats::of(&samples).into() },
             samples: samples.into(),
             rest: portion.checkpoint.clone().map(rest),
+            dropped: DroppedCells::of(spec, portion.epoch, &table).into(),
             steps: Some(table.into()),
         }
     }
@@ -322,7 +324,13 @@ impl PlanTask {
         }
         self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
             let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
-            Some(SlicePlan { samples, rest: None, steps: None, repeats: Arc::default() })
+            Some(SlicePlan {
+                samples,
+                rest: None,
+                steps: None,
+                dropped: Arc::default(),
+                repeats: Arc::default(),
+            })
         })
     }
 
@@ -403,6 +411,7 @@ impl Planner {
                     samples: rest.slice(worker).into(),
                     rest: Some(header),
                     steps: None,
+                    dropped: Arc::default(),
                     repeats: Arc::default(),
                 },
             )
