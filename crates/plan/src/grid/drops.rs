@@ -25,9 +25,9 @@ impl DroppedCells {
         }
         let (whole, width) = (Grid::new(&spec.as_of(0)), table.readers.len() as u64);
         let order = whole.order(epoch);
-        let with_sample = |&cell: &u64| {
-            Some((cell, order.draw(table.readers[(cell % width) as usize], (cell / width) as u32)?.sample))
-        };
+        let columns = order.of(&table.readers);
+        let with_sample =
+            |&cell: &u64| Some((cell, columns.draw((cell % width) as usize, (cell / width) as u32)?.sample));
         Self { released: by_removal(removals, table.holes.iter().filter_map(with_sample)), later: Vec::new() }
     }
 
