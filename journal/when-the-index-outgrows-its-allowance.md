@@ -66,7 +66,7 @@ which had been acknowledged. It was taken out too.
 the budget is the larger of two slices, and the outgoing one has gone. It runs once trainers have left their slice, if the index is within about 128 KiB and an epoch's cuts of its allowance, and the spare is under a sixteenth of the budget.
 A file that has given that room to the index first takes it back, or no repack would ever come.
 
-**What it cost.** In such an epoch, trainers wait while the slice is rewritten, about once for each piece of the mean sample, with a sync each time that the free room has been used: 40 to 600 for 4,000 samples, but [thousands if some are nearly as large as that room](bug-a-repack-of-thousands-of-syncs.md). With keys of 20 bytes that was one epoch in 16, and with keys of 60 every second.
+**What it cost.** In such an epoch, trainers wait while the slice is rewritten, with a sync each time that the free room has been used: 40 to 600 for 4,000 samples. [At first it could be thousands](bug-a-repack-of-thousands-of-syncs.md). With keys of 20 bytes that was one epoch in 16, and with keys of 60 every second.
 The link bytes are as before.
 
 **Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, `a_disk_with_no_spare_stays_within_its_budget_and_allowance`, and `crates/store/tests/repack.rs`.
@@ -74,7 +74,7 @@ The link bytes are as before.
 ## What is left
 
 A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by about 0.3 MB for 60,000 samples.
-`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. An empty disk in every epoch would cure that, at the cost that the first try showed. And a repack waits for an epoch with room, and moves no sample larger than that room.
+`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. An empty disk in every epoch would cure that, at the cost that the first try showed. And a repack waits for an epoch with room.
 
 Shorter records do not. A record could spare 8 bytes at most, its job's tag and half its checksum, and keys of 52 bytes stand in for that. The test then passes, but is 0.16 MB over after 8 epochs, and 0.73 MB with 200,000 samples.
 That is not worth another format.

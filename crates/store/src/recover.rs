@@ -109,15 +109,15 @@ impl Store {
     /// Holds each claim's sample, unless a later record has taken its id or its bytes. Returns the records
     /// of moves whose bytes were never written.
     fn adopt(&mut self, disk: &dyn Disk, claims: Vec<(u64, Held)>) -> Vec<Slot> {
-        let (mut oldest, mut torn) = (FxHashMap::default(), Vec::new());
+        let (mut last_claims, mut have_moved, mut torn) = (FxHashMap::default(), Vec::new(), Vec::new());
         for (number, (_, held)) in claims.iter().enumerate() {
-            oldest.entry(held.sample).or_insert(number);
+            let last = last_claims.insert(held.sample, number);
+            have_moved.push(last.is_some_and(|it| have_moved[it] || claims[it].1.extents != held.extents));
         }
-        for (_, held) in claims.iter().rev() {
+        for ((_, held), has_moved) in claims.iter().zip(have_moved).rev() {
             let is_free = self.held.peek(held.sample).is_none() && self.space.claim_all(&held.extents);
             // A crash during a move leaves two records, and the later one's bytes may not have been written.
-            let has_moved = || claims[oldest[&held.sample]].1.extents != held.extents;
-            if is_free && (!has_moved() || is_intact(disk, held)) {
+            if is_free && (!has_moved || is_intact(disk, held)) {
                 let slot = held.slot;
                 assert!(
                     self.index.space.claim(slot.offset(), slot.len()),

@@ -1,10 +1,10 @@
-//! Putting samples back into one piece each, in a file with little room to move them in.
+//! Compaction: putting samples back into one piece each, in a file with little room to move them in.
 //!
-//! A pass goes up the file, and pushes a gap before it. The samples that have a piece next go into the gap, whole,
-//! for as long as they fit. The others go into the last holes, which widens the gap, and have their turn again later.
-//! These are moves like a shrink's, so a pass may stop anywhere.
+//! A pass goes up the file, and pushes a gap before it. Each step fills the gap with the samples that have a piece
+//! next, and widens it by moving further pieces into the last holes. Both work on parts of samples, so a step uses all
+//! the free room however large the samples are. These are moves like a shrink's, so a pass may stop anywhere.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, ops::Range};
 
 use reshuffle_plan::RecordId;
 
@@ -20,21 +20,41 @@ use crate::{
 /// What is left of a pass.
 #[derive(Debug)]
 pub struct Repack {
-    /// Of the samples that may move, by where they begin.
-    pieces: BTreeMap<u64, RecordId>,
+    /// All before it is packed.
+    front: u64,
+    /// The sample that ends at the front, and how many of its bytes are in place.
+    begun: Option<(RecordId, u64)>,
+    /// The pieces that have yet to be put in place: by offset, their length and their sample.
+    pieces: BTreeMap<u64, (u64, RecordId)>,
+}
+
+/// The moves of one step, while they are being chosen.
+#[derive(Default)]
+struct Step {
+    changes: BTreeMap<RecordId, Change>,
+    /// Of the whole samples, since each is hashed once it has moved.
+    data_bytes: u64,
+    index_bytes: u64,
+}
+
+struct Change {
+    old: Held,
+    extents: Extents,
+    copies: Vec<(u64, Extents)>,
 }
 
 impl Store {
-    /// Each step moves no more than is free, so with less room than this a pass would take too many.
+    /// A step packs about half as much as is free, so with less room than this a pass would take too many.
     pub fn least_room_to_repack(&self) -> u64 {
         self.space.used() / (4 * self.held.len().isqrt() as u64).max(1)
     }
 
     pub fn begin_repack(&self, may_move: impl Fn(RecordId) -> bool) -> Repack {
-        let movable = self.held.select(|held| may_move(held.sample));
-        let pieces =
-            movable.iter().flat_map(|held| held.extents.iter().map(|&(offset, _)| (offset, held.sample)));
-        Repack { pieces: pieces.collect() }
+        let mut pieces = Vec::new();
+        for held in self.held.iter().filter(|held| may_move(held.sample)) {
+            pieces.extend(held.extents.iter().map(|&(offset, len)| (offset, (len, held.sample))));
+        }
+        Repack { front: 0, begun: None, pieces: pieces.into_iter().collect() }
     }
 
     /// Absent once the pass has ended. It is finished as a step of a shrink is.
@@ -43,14 +63,15 @@ impl Store {
         assert!(!self.is_writing && !self.is_syncing, "a step both writes and syncs");
         self.runs.close(&mut self.space);
         self.index.close_runs();
-        let mut moves = Vec::new();
-        while moves.is_empty() {
-            let (&front, _) = repack.pieces.first_key_value()?;
-            moves = self.moves_from(front, repack);
-            repack.pieces.remove(&front);
-            let cut = moves.iter().flat_map(|it| it.new.extents.iter().map(|&(at, _)| (at, it.new.sample)));
-            repack.pieces.extend(cut.filter(|&(offset, _)| offset > front));
+        let mut step = Step::default();
+        self.fill_the_gap(repack, &mut step);
+        self.widen_the_gap(repack, &mut step);
+        let changes = step.changes.len();
+        let moves = Vec::from_iter(step.changes.into_values().filter_map(|it| self.plan_change(it)));
+        if moves.len() < changes {
+            (repack.begun, repack.pieces) = Default::default();
         }
+        moves.first()?;
         (self.is_writing, self.is_syncing) = (true, true);
         Some(ShrinkTask {
             moves,
@@ -61,55 +82,115 @@ impl Store {
         })
     }
 
-    /// None if the sample with a piece at `front` has to stay, or may as well.
-    fn moves_from(&mut self, front: u64, repack: &mut Repack) -> Vec<Move> {
-        let mut gap = self.space.take_hole_before(front);
-        let (mut moves, mut data_bytes, mut index_bytes) = (Vec::new(), 0, 0);
-        // Holes that the step has passed stay empty, so that the gap takes them in.
-        let (mut passed, mut reached) = (Extents::new(), front);
-        while data_bytes < STEP_DATA_BYTES
-            && index_bytes < STEP_INDEX_BYTES
-            && let Some((&offset, &sample)) = repack.pieces.first_key_value()
-            && let Some(old) = self.held.get(sample)
+    fn fill_the_gap(&mut self, repack: &mut Repack, step: &mut Step) {
+        while !step.is_full()
+            && let Some((held, done, next)) = self.next_to_place(repack, step)
         {
-            passed.extend(self.space.take_holes_in(mem::replace(&mut reached, offset)..offset));
-            let bytes = total_len(&old.extents);
-            let extents = if bytes <= gap.end - gap.start {
-                gap.start += bytes;
-                Extents::from([(gap.start - bytes, bytes)])
-            } else if bytes > self.space.end() - self.space.used()
-                || (moves.is_empty() && gap.is_empty() && old.extents.len() == 1)
-            {
-                break;
+            let placed = if next.start == repack.front {
+                next
+            } else if let Some(gap) = self.space.take_from(repack.front, next.end - next.start) {
+                let from = next.start..next.start + (gap.end - gap.start);
+                step.relocate(&held, from.clone(), [(gap.start, gap.end - gap.start)].into());
+                from
+            } else if step.changes.is_empty() && !repack.pieces.contains_key(&repack.front) {
+                // A sample that may not move lies at the front.
+                let hole = self.space.next_hole(repack.front);
+                let piece = repack.pieces.range(repack.front..).next().map(|(&offset, _)| offset);
+                let Some(front) = hole.into_iter().chain(piece).min() else { return };
+                repack.front = front;
+                continue;
             } else {
-                self.space.take_last(bytes)
+                return;
             };
-            let Some(planned) = self.plan_whole_move(old, extents) else { break };
-            for (offset, _) in &planned.old.extents {
-                repack.pieces.remove(offset);
-            }
-            (data_bytes, index_bytes) = (data_bytes + bytes, index_bytes + planned.new.slot.len());
-            moves.push(planned);
+            let len = placed.end - placed.start;
+            (repack.front, repack.begun) = (repack.front + len, Some((held.sample, done + len)));
+            repack.forget(placed);
         }
-        self.space.free(gap.start, gap.end - gap.start);
-        self.space.free_all(&passed);
-        moves
     }
 
-    /// Frees the extents if the index has no slot for them.
-    fn plan_whole_move(&mut self, old: Held, extents: Extents) -> Option<Move> {
-        let mut done = 0;
-        let copy = |&(offset, len): &(u64, u64)| {
-            done += len;
-            let places = data::pieces(&extents, done - len, len as usize);
-            (offset, places.map(|(at, part)| (at, part.len() as u64)).collect())
-        };
-        let copies = old.extents.iter().map(copy).collect();
-        let planned =
-            self.plan_move(old, extents.clone(), copies, |store, len| store.index.take_anywhere(len));
+    /// The sample whose turn it is, how many of its bytes are in place, and where its next piece lies.
+    fn next_to_place(&self, repack: &mut Repack, step: &Step) -> Option<(Held, u64, Range<u64>)> {
+        loop {
+            let (sample, done) = repack.begun.or_else(|| Some((repack.pieces.first_key_value()?.1.1, 0)))?;
+            if let Some(held) = self.held.get(sample) {
+                let extents = step.changes.get(&sample).map_or(&held.extents, |change| &change.extents);
+                let next = data::pieces(extents, done, usize::MAX).next();
+                if let Some((offset, part)) = next {
+                    return Some((held, done, offset..offset + part.len() as u64));
+                }
+            }
+            if repack.begun.take().is_none() {
+                repack.pieces.pop_first();
+            }
+        }
+    }
+
+    fn widen_the_gap(&mut self, repack: &mut Repack, step: &mut Step) {
+        // Holes that the step has passed stay empty, so that the gap takes them in.
+        let (mut passed, mut reached, mut new_pieces) = (Extents::new(), 0, Vec::new());
+        while !step.is_full()
+            && let Some((&offset, &(len, sample))) = repack.pieces.first_key_value()
+        {
+            passed.extend(self.space.take_holes_in(mem::replace(&mut reached, offset)..offset));
+            let Some(held) = self.held.get(sample) else {
+                repack.pieces.pop_first();
+                continue;
+            };
+            let len = len.min(self.space.end() - self.space.used());
+            if len == 0 {
+                break;
+            }
+            let holes = self.space.take_last(len);
+            new_pieces.extend(holes.iter().map(|&(offset, len)| (offset, (len, sample))));
+            step.relocate(&held, offset..offset + len, holes);
+            repack.forget(offset..offset + len);
+        }
+        self.space.free_all(&passed);
+        repack.pieces.extend(new_pieces);
+    }
+
+    /// Frees the new pieces if the index has no slot for them.
+    fn plan_change(&mut self, Change { old, extents, copies }: Change) -> Option<Move> {
+        let taken = Vec::from_iter(copies.iter().flat_map(|(_, holes)| holes.clone()));
+        let touching = extents.chunk_by(|&(offset, len), &(next, _)| offset + len == next);
+        let extents = touching.map(|run| (run[0].0, total_len(run))).collect();
+        let planned = self.plan_move(old, extents, copies, |store, len| store.index.take_anywhere(len));
         if planned.is_none() {
-            self.space.free_all(&extents);
+            self.space.free_each(taken);
         }
         planned
+    }
+}
+
+impl Repack {
+    /// These bytes of the file, which begin a piece, have been put in place or moved.
+    fn forget(&mut self, bytes: Range<u64>) {
+        let last = self.pieces.extract_if(bytes.clone(), |_, _| true).last();
+        if let Some((offset, (len, sample))) = last.filter(|&(offset, (len, _))| offset + len > bytes.end) {
+            self.pieces.insert(bytes.end, (offset + len - bytes.end, sample));
+        }
+    }
+}
+
+impl Step {
+    fn is_full(&self) -> bool {
+        self.data_bytes >= STEP_DATA_BYTES || self.index_bytes >= STEP_INDEX_BYTES
+    }
+
+    /// Moves these bytes of the file, which lie within one of the sample's extents, into the holes.
+    fn relocate(&mut self, held: &Held, from: Range<u64>, holes: Extents) {
+        let change = self.changes.entry(held.sample).or_insert_with(|| {
+            self.data_bytes += total_len(&held.extents);
+            self.index_bytes += held.slot.len();
+            Change { old: held.clone(), extents: held.extents.clone(), copies: Vec::new() }
+        });
+        let at =
+            change.extents.iter().position(|&(offset, len)| (offset..offset + len).contains(&from.start));
+        let at = at.expect("the bytes are the sample's");
+        let (offset, len) = change.extents.remove(at);
+        let (before, after) = ((offset, from.start - offset), (from.end, offset + len - from.end));
+        let parts = [before].into_iter().chain(holes.iter().copied()).chain([after]);
+        change.extents.insert_many(at, parts.filter(|&(_, len)| len > 0));
+        change.copies.push((from.start, holes));
     }
 }

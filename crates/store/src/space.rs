@@ -57,6 +57,11 @@ impl Space {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 
+    /// Where the first hole from `offset` on begins.
+    pub fn next_hole(&self, offset: u64) -> Option<u64> {
+        self.len_by_offset.range(offset..).next().map(|(&offset, _)| offset)
+    }
+
     pub fn grow(&mut self, len: u64) {
         self.end += len;
         self.free(self.end - len, len);
@@ -122,14 +127,6 @@ impl Space {
         let holes = Extents::from_iter(self.len_by_offset.range(range).map(|(&offset, &len)| (offset, len)));
         self.claim_all(&holes);
         holes
-    }
-
-    /// Takes the hole that ends at `end`. The range is empty if none does.
-    pub fn take_hole_before(&mut self, end: u64) -> Range<u64> {
-        let last = self.len_by_offset.range(..end).next_back().filter(|&(offset, len)| offset + len == end);
-        let Some((&offset, &len)) = last else { return end..end };
-        self.remove_hole(offset, len);
-        offset..end
     }
 
     /// Takes exactly these bytes, if all of them are free.

@@ -79,9 +79,26 @@ fn a_repack_loses_nothing_to_a_failing_disk_a_kill_or_a_power_cut() {
     }
 }
 
-/// Each step syncs both files, while trainers wait. With no large samples it takes about 550.
 #[test]
-#[ignore = "a known issue"]
+fn a_repack_goes_around_samples_that_may_not_move_and_past_those_that_are_removed() {
+    let disk = cut_up();
+    let mut store = open(&disk);
+    let (staying, mut moving): (Vec<_>, Vec<_>) = ids(&store).into_iter().partition(|id| id % 10 == 0);
+    let places = |store: &BlockingStore| Vec::from_iter(staying.iter().map(|&id| store.extents_of(id)));
+    let (before, mut pass) = (places(&store), store.begin_repack(|it| it.greatest_sample() % 10 != 0));
+    while let Some(step) = store.next_repack_step(&mut pass) {
+        store.remove(moving.remove(moving.len() / 2));
+        let shrunk = step.run(store.disk());
+        store.finish_shrink(shrunk).unwrap();
+    }
+    assert_eq!(places(&store), before);
+    assert!(staying.iter().chain(&moving).all(|&id| store.verify(id)));
+    let cuts: usize = moving.iter().map(|&id| store.extents_of(id).unwrap().len() - 1).sum();
+    assert!(cuts <= before.iter().flatten().map(|it| it.len()).sum(), "{cuts} cuts");
+}
+
+/// Each step syncs both files, while trainers wait.
+#[test]
 fn a_repack_with_little_room_takes_few_steps_though_some_samples_are_large() {
     const SAMPLES: u64 = 4000;
     const BYTES: u64 = 4_000_000;
@@ -107,4 +124,5 @@ fn a_repack_with_little_room_takes_few_steps_though_some_samples_are_large() {
         steps += 1;
     }
     assert!(steps <= SAMPLES / 4, "{steps} steps");
+    assert!(!store.has_a_cut_in(2 * SAMPLES) && held.iter().all(|&id| store.verify(id)));
 }
