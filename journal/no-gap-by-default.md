@@ -47,7 +47,7 @@ release, in seconds. About 2 s of it are the loop's own. The first column is the
 | just in time | 3.1, 3.1 | 0.022 | 4.3 | 2.0 | 16.1 | 0.39 |
 | **an eighth behind** | **2.8, 3.0** | 0.026 | 4.3 | 2.3 | 16.0 | 0.39 |
 
-`--discard never` and `--discard checkpoint` give those two rows. The others are edits of [discards.rs](../crates/plan/src/disk_plan/discards.rs): a `MOST_KEPT_DIVISOR` of 1 is just in time,
+`--discard never` and `--discard checkpoint` give those two rows. The others are edits of [pins.rs](../crates/plan/src/disk_plan/pins.rs): a `MOST_KEPT_DIVISOR` of 1 is just in time,
 and with `due` at `SEGMENTS` as well, when needed. One above the slice's length is as read, and was used for the checkpoints' row too.
 
 - **At a checkpoint** makes the restart nearly free, but the last stretch of each epoch is let go too late: waits of 0.05 to 1.1 s with ten checkpoints an epoch, and of 4.3 s or more with one in 0.65 of an epoch.

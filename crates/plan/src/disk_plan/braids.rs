@@ -3,7 +3,7 @@
 //! Senders make up for nothing. The worker has planned its arrivals from the records on its disk, and fetches the rest.
 //! So all that it reports is the segments that it has no use for, which is little however long its slice is.
 
-use super::{accounts::DiskPlan, entry::Place};
+use super::{entry::Place, plan::DiskPlan};
 use crate::{Needs, RecordId};
 
 impl DiskPlan {
@@ -18,7 +18,7 @@ impl DiskPlan {
 
     /// The held records that the next plan may count on. The others could be gone by the time that it is made.
     pub fn held_for_the_layout(&self) -> Vec<RecordId> {
-        self.sorted(|entry| entry.held && (entry.place != Place::None || entry.uses > 0))
+        self.accounts.sorted(|entry| entry.held && (entry.place != Place::None || entry.uses > 0))
     }
 
     pub fn has_xors(&self) -> bool {
@@ -30,11 +30,11 @@ impl DiskPlan {
         &self,
         sample: impl Into<RecordId>,
     ) -> impl Iterator<Item = (RecordId, impl Iterator<Item = RecordId>)> {
-        let awaited = self.entries.kin_of(sample.into()).filter(|(_, entry)| entry.awaited);
+        let awaited = self.accounts.kin_of(sample.into()).filter(|(_, entry)| entry.awaited);
         awaited.filter_map(|(record, entry)| {
             Some((
                 record,
-                self.arrivals.get(entry.arrival?).uses.iter().map(|&used| self.entries.record_in(used)),
+                self.arrivals.get(entry.arrival?).uses.iter().map(|&used| self.accounts.record_in(used)),
             ))
         })
     }
@@ -42,7 +42,7 @@ impl DiskPlan {
     /// A segment is wanted only if something in it will be made from records that pass the test.
     pub(super) fn needs_by_segment(&self, is_usable: impl Fn(RecordId) -> bool) -> Needs {
         let (mut skipped_segments, mut last_wanted) = (Vec::new(), None);
-        let is_usable = |&used| is_usable(self.entries.record_in(used));
+        let is_usable = |&used| is_usable(self.accounts.record_in(used));
         for arrival in self.arrivals.iter() {
             let segment = arrival.segment as u16;
             if last_wanted == Some(segment) {

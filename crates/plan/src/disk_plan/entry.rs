@@ -102,6 +102,10 @@ impl Entry {
         !self.held && !self.awaited && (self.place <= Place::Slice || self.restore)
     }
 
+    pub fn is_spent(&self) -> bool {
+        self.held && self.worth() == Place::None
+    }
+
     /// Only trainers, or its next owner, keep it on the disk.
     pub fn is_outgoing(&self) -> bool {
         self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::Kept))

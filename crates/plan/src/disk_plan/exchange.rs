@@ -3,85 +3,103 @@
 //! That cannot deadlock while the spare holds a sample. All that is owed is owed to workers that lack something.
 //! So together those hold no more than their coming slices, and one of them has its whole spare free.
 
-use super::{accounts::DiskPlan, entry::Place};
+use rustc_hash::FxHashMap;
+
+use super::{entry::Place, plan::DiskPlan};
 use crate::{RecordId, SampleId, Stream};
 
 /// What is kept for later exchanges leaves this part of the coming slice free, so that samples can move.
 const SLACK_DIVISOR: u64 = 4;
 
+#[derive(Default)]
+pub(super) struct Exchange {
+    /// The most that the coming slice and all that is owed can weigh together.
+    most_bytes: u64,
+    /// For samples that are owed to several workers: how many receipts are to come before the last.
+    earlier_receipts: FxHashMap<RecordId, usize>,
+    /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
+    lasting_kept_bytes: u64,
+    /// See [`DiskPlan::keep_room_for_trainers`].
+    kept_room_bytes: u64,
+}
+
+impl Exchange {
+    /// So much of what trainers lacked has come.
+    pub fn give_kept_room(&mut self, bytes: u64) {
+        self.kept_room_bytes = self.kept_room_bytes.saturating_sub(bytes);
+    }
+}
+
 impl DiskPlan {
     pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
         let shared = owed.chunk_by(PartialEq::eq).filter(|owners| owners.len() > 1);
-        self.earlier_receipts = shared.map(|owners| (owners[0].into(), owners.len() - 1)).collect();
+        self.exchange.earlier_receipts = shared.map(|owners| (owners[0].into(), owners.len() - 1)).collect();
         let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));
         for (record, place) in placed.map(|(sample, place)| (RecordId::from(sample), place)) {
-            if self.is(record, |entry| entry.held && entry.place == Place::None) {
-                self.update(record, |entry| entry.place = place);
+            if self.accounts.is(record, |entry| entry.held && entry.place == Place::None) {
+                self.accounts.update(record, |entry| entry.place = place);
             }
         }
-        let kept = self.entries.iter().filter(|(_, entry)| entry.place <= Place::Owed);
-        self.exchange_bytes = kept
+        let kept = self.accounts.iter().filter(|(_, entry)| entry.place <= Place::Owed);
+        self.exchange.most_bytes = kept
             .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
-        let kept = self.entries.values().filter(|entry| entry.place == Place::Kept);
-        let needed_bytes = self.totals.incoming_bytes()
-            + self.totals.incoming_bytes() / SLACK_DIVISOR
-            + self.totals.validation_bytes();
-        self.lasting_kept_bytes =
+        let kept = self.accounts.values().filter(|entry| entry.place == Place::Kept);
+        let needed_bytes = self.totals().incoming_bytes()
+            + self.totals().incoming_bytes() / SLACK_DIVISOR
+            + self.totals().validation_bytes();
+        self.exchange.lasting_kept_bytes =
             self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
     }
 
     /// Whether so many bytes more would leave all that can be kept beside the coming slice. If not, it pays to wait
     /// for receipts.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
-        self.lasting_kept_bytes == 0
-            || (self.totals.exchanging_bytes() + self.lasting_kept_bytes).saturating_add(bytes)
+        self.exchange.lasting_kept_bytes == 0
+            || (self.totals().exchanging_bytes() + self.exchange.lasting_kept_bytes).saturating_add(bytes)
                 <= self.budget_bytes()
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until
     /// [`Self::stop_awaiting`].
     pub fn await_from_peer(&mut self, record: impl Into<RecordId>) {
-        if let Some(entry) = self.entries.get_mut(record.into()).filter(|entry| !entry.awaited) {
-            entry.awaited = true;
-            self.awaited += 1;
-        }
+        self.accounts.update(record.into(), |entry| entry.awaited = true);
     }
 
     /// So much of the readable slice is missing, as after a wipe. If trainers came back for it and pushed out what
     /// peers have handed over, senders would have to supply that too.
     pub fn keep_room_for_trainers(&mut self, bytes: u64) {
-        self.kept_room_bytes = if self.stream == Stream::Exchange { bytes } else { 0 };
+        self.exchange.kept_room_bytes = if self.stream == Stream::Exchange { bytes } else { 0 };
     }
 
     pub fn kept_room_bytes(&self) -> u64 {
-        self.kept_room_bytes
+        self.exchange.kept_room_bytes
     }
 
     /// Whether the coming slice may need the room of what is owed.
     pub fn needs_receipts(&self) -> bool {
-        self.exchange_bytes.saturating_add(self.lasting_kept_bytes) > self.limit()
+        self.exchange.most_bytes.saturating_add(self.exchange.lasting_kept_bytes) > self.limit()
     }
 
     /// The sample's next owner will not ask for it again.
     pub fn hand_over(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
-        if let Some(to_come @ 1..) = self.earlier_receipts.get_mut(&record) {
+        if let Some(to_come @ 1..) = self.exchange.earlier_receipts.get_mut(&record) {
             *to_come -= 1;
-        } else if self.is(record, |entry| entry.place == Place::Owed) {
-            self.update(record, |entry| entry.place = Place::HandedOver);
+        } else if self.accounts.is(record, |entry| entry.place == Place::Owed) {
+            self.accounts.update(record, |entry| entry.place = Place::HandedOver);
         }
     }
 
     pub fn handed_over(&self) -> Vec<RecordId> {
-        self.sorted(|entry| entry.place == Place::HandedOver)
+        self.accounts.sorted(|entry| entry.place == Place::HandedOver)
     }
 
     /// Lets all that is owed make way as room is wanted. Its next owners may still come for what is left.
     pub fn stop_owing(&mut self) {
-        self.lasting_kept_bytes = 0;
-        self.earlier_receipts.clear();
-        for record in self.sorted(|entry| entry.place == Place::Owed) {
+        self.exchange.lasting_kept_bytes = 0;
+        self.exchange.earlier_receipts.clear();
+        for record in self.accounts.sorted(|entry| entry.place == Place::Owed) {
             self.hand_over(record);
         }
     }

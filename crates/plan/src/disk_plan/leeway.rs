@@ -4,7 +4,7 @@
 //! longer end with the trainers. So a worker reports room that it lacks, its *leeway*, and gives up copies if
 //! it must. Those come plain when they are due. See journal/what-each-mechanism-buys.md.
 
-use super::accounts::DiskPlan;
+use super::plan::DiskPlan;
 
 /// With fewer workers than this, the unluckiest is not far behind the rest, and its losses weigh more.
 const MIN_WORKERS: u64 = 16;
@@ -17,13 +17,13 @@ impl DiskPlan {
     /// What is left of the leeway. It makes up only for bad luck: a shortage that all workers have would cost
     /// more link time than it won.
     pub(super) fn leeway_bytes(&self) -> u64 {
-        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.totals.slice_samples().into() {
+        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.totals().slice_samples().into() {
             return 0;
         }
         let spare_bytes =
-            self.limit().saturating_sub(self.totals.incoming_bytes() + self.totals.validation_bytes());
-        let root = u64::from(self.totals.slice_samples().isqrt()).max(5 * LEEWAY_SPARES);
-        (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.given_up_bytes)
+            self.limit().saturating_sub(self.totals().incoming_bytes() + self.totals().validation_bytes());
+        let root = u64::from(self.totals().slice_samples().isqrt()).max(5 * LEEWAY_SPARES);
+        (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.losses.given_up_bytes())
     }
 }
 

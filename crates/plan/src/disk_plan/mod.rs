@@ -3,7 +3,7 @@
 //!
 //! | module | decides |
 //! |---|---|
-//! | `accounts` | nothing: it holds [`DiskPlan`] itself, to which the next ones add their methods |
+//! | `plan` | nothing: it holds [`DiskPlan`] itself, to which the next ones add their methods |
 //! | `wants` | what to await from the stream, and what to fetch plain |
 //! | `braids` | what to report and to decode where packets never change |
 //! | `room` | what to give up when room is short |
@@ -11,13 +11,14 @@
 //! | `resends` | what to have sent again, on a disk far below the layout |
 //! | `stripes` | which side information to do without, so that large samples have room in any order |
 //! | `segment_limit` | how far the stream may run ahead of the trainers |
-//! | `discards` | how long to keep what trainers have discarded |
+//! | `pins` | what trainers may read, and how long to keep what they have discarded |
 //! | `rounds` | what trainers may pin, where their slice is larger than the disk |
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `validation` | what the worker's part of the validation split takes |
-//! | `entry`, `totals`, `arrivals`, `victim` | nothing: they are the accounts of one sample, of all, of the stream, and of what goes first |
-//! | `budget` | how much the disk may hold |
+//! | `accounts`, with `entry`, `totals` and `victim` | nothing: they know each record, the sums over all, and what goes first |
+//! | `arrivals` | nothing: it lists what the stream brings |
+//! | `budget`, `limits` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
 
 mod accounts;
@@ -25,11 +26,13 @@ mod arrivals;
 mod braids;
 mod budget;
 mod cohorts;
-mod discards;
 mod entry;
 mod exchange;
 mod keepsakes;
 mod leeway;
+mod limits;
+mod pins;
+mod plan;
 mod record_map;
 mod resends;
 mod room;
@@ -45,9 +48,9 @@ mod victim;
 mod wants;
 
 pub use self::{
-    accounts::DiskPlan,
     budget::{Budget, DiskLimit},
     cohorts::{Cohort, Departure},
-    discards::Discard,
+    pins::Discard,
+    plan::DiskPlan,
     share::Share,
 };

@@ -4,7 +4,7 @@
 //! a turn to be *resent*, once in a few epochs, to all who lack it and need it before its next turn. Copies that such
 //! a turn can bring back go first. See journal/bug-a-spare-above-the-disk.md.
 
-use super::{accounts::DiskPlan, entry::Place};
+use super::{entry::Place, plan::DiskPlan};
 use crate::{
     Arrival, Epoch, RecordId, Stream,
     needs::{RESEND_EPOCHS, resend_segment},
@@ -28,16 +28,16 @@ impl DiskPlan {
         }
         let mut offered = Vec::from_iter(arrivals.iter().flat_map(|arrival| arrival.wants.iter().copied()));
         offered.sort_unstable();
-        for sample in self.sorted(|entry| matches!(entry.place, Place::Slice | Place::DueIn(_))) {
-            let (entry, epochs_left) = (&mut self.entries[sample], epochs_to_next_turn(epoch, sample));
-            if let Place::DueIn(due) = &mut entry.place
-                && u32::from(*due) >= epochs_left
+        for sample in self.accounts.sorted(|entry| matches!(entry.place, Place::Slice | Place::DueIn(_))) {
+            let (entry, epochs_left) = (self.entry(sample), epochs_to_next_turn(epoch, sample));
+            if let Place::DueIn(due) = entry.place
+                && u32::from(due) >= epochs_left
             {
-                *due = due.saturating_add(LATER);
+                self.accounts.update(sample, |entry| entry.place = Place::DueIn(due.saturating_add(LATER)));
             } else if epochs_left == RESEND_EPOCHS
                 && !(entry.held || entry.offered || offered.binary_search(&sample).is_ok())
             {
-                entry.is_resent = true;
+                self.accounts.update(sample, |entry| entry.is_resent = true);
                 arrivals.push(Arrival::plain(resend_segment(sample), sample.greatest_sample()));
             }
         }
@@ -45,7 +45,7 @@ impl DiskPlan {
 
     /// What this worker still awaits of the resends, in stream order.
     pub(super) fn resends(&self) -> Vec<RecordId> {
-        let mut samples = self.sorted(|entry| entry.is_resent && entry.awaited);
+        let mut samples = self.accounts.sorted(|entry| entry.is_resent && entry.awaited);
         samples.sort_by_key(|&sample| resend_segment(sample));
         samples
     }
@@ -53,9 +53,9 @@ impl DiskPlan {
     /// It goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
     fn is_far_below_the_layout(&self) -> bool {
         let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
-        let slice_bytes = mean_bytes * f64::from(self.totals.slice_samples());
-        let disk_bytes = self.budget.bytes(slice_bytes as u64) as f64;
-        let copies = self.entries.values().filter(|it| matches!(it.place, Place::Slice | Place::DueIn(_)));
+        let slice_bytes = mean_bytes * f64::from(self.totals().slice_samples());
+        let disk_bytes = self.limits.budget().bytes(slice_bytes as u64) as f64;
+        let copies = self.accounts.values().filter(|it| matches!(it.place, Place::Slice | Place::DueIn(_)));
         disk_bytes >= LEAST_DISK_SLICES * slice_bytes
             && copies.count() as f64 * mean_bytes > LEAST_LAYOUT_DISKS * disk_bytes
     }

@@ -1,6 +1,6 @@
 //! With rounds, the coming slice is one round of what trainers read, and they pin what is unread of the earlier ones.
 
-use super::accounts::DiskPlan;
+use super::plan::DiskPlan;
 use crate::SampleId;
 
 impl DiskPlan {
@@ -10,12 +10,12 @@ impl DiskPlan {
 
     /// It falls as the stream, or the exchange, goes on.
     pub fn awaited_records(&self) -> u32 {
-        self.awaited
+        self.totals().awaited()
     }
 
     /// Whether all that is pinned would fit, with so many bytes more.
     pub fn has_room_to_pin(&self, bytes: u64) -> bool {
-        self.totals.pinned_bytes().saturating_add(self.totals.validation_bytes()).saturating_add(bytes)
+        self.totals().pinned_bytes().saturating_add(self.totals().validation_bytes()).saturating_add(bytes)
             <= self.budget_bytes()
     }
 
@@ -38,7 +38,7 @@ impl DiskPlan {
     /// Of all that is held, pins the `unread` samples and no others but the latest discards.
     pub fn pin_only(&mut self, mut unread: Vec<SampleId>) {
         unread.retain(|&sample| self.holds(sample));
-        for record in self.sorted(|entry| entry.held && entry.pinned && !entry.is_kept_discard) {
+        for record in self.accounts.sorted(|entry| entry.held && entry.pinned && !entry.is_kept_discard) {
             self.unpin(record);
         }
         for sample in unread {

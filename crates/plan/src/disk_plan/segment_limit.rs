@@ -1,6 +1,6 @@
 //! How far the broadcast may run ahead of trainers that still read the old slice.
 
-use super::{accounts::DiskPlan, entry::Place};
+use super::{entry::Place, plan::DiskPlan};
 use crate::{Pace, SEGMENTS, Stream};
 
 /// Room that comes free sample by sample is refilled at once, and in a file that stays full to the last byte, new
@@ -11,7 +11,9 @@ impl DiskPlan {
     /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
     /// awaited from it.
     pub fn is_unhindered(&self) -> bool {
-        self.totals.outgoing_samples() == 0 || self.awaited == 0 || self.stream == Stream::Exchange
+        self.totals().outgoing_samples() == 0
+            || self.totals().awaited() == 0
+            || self.stream == Stream::Exchange
     }
 
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
@@ -20,7 +22,7 @@ impl DiskPlan {
         if !self.trainers_discard() {
             return self.segment_limit_with(0, 0, 0);
         }
-        let due = pace.segments_due(self.unread_samples(), self.totals.slice_samples());
+        let due = pace.segments_due(self.unread_samples(), self.totals().slice_samples());
         self.segment_limit_with(self.headroom_bytes(), self.headroom_bytes() + self.leeway_bytes(), due)
     }
 
@@ -30,7 +32,7 @@ impl DiskPlan {
 
     /// None for a short slice, whose samples are too few to be cut up much.
     fn headroom_bytes(&self) -> u64 {
-        if self.totals.slice_samples() < HEADROOM_DIVISOR {
+        if self.totals().slice_samples() < HEADROOM_DIVISOR {
             0
         } else {
             self.limit() / u64::from(HEADROOM_DIVISOR)
@@ -43,8 +45,8 @@ impl DiskPlan {
             return SEGMENTS;
         }
         let most = |record| self.sizes.bounds(record).1 as i128;
-        let mut room = i128::from(self.limit()) - i128::from(self.totals.used_bytes());
-        for (record, entry) in self.entries.iter() {
+        let mut room = i128::from(self.limit()) - i128::from(self.totals().used_bytes());
+        for (record, entry) in self.accounts.iter() {
             if entry.held && entry.worth() >= Place::Kept {
                 room += i128::from(entry.size);
             } else if entry.is_fetched()
@@ -61,9 +63,9 @@ impl DiskPlan {
         // Where stripes interleave, the room of side information counts only once it is free.
         let (mut segment_limit, ends_in_turn) = (SEGMENTS, !self.awaits_stripes());
         for arrival in self.arrivals.awaited() {
-            let coming = arrival.wants.iter().filter(|&&row| self.entries[row].awaited);
-            room -= coming.map(|&row| most(self.entries.record_in(row))).sum::<i128>();
-            let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&row| &self.entries[row]);
+            let coming = arrival.wants.iter().filter(|&&row| self.accounts.at(row).awaited);
+            room -= coming.map(|&row| most(self.accounts.record_in(row))).sum::<i128>();
+            let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&row| self.accounts.at(row));
             let freed = used.filter(|e| {
                 e.held && e.worth() == Place::Decoding && e.uses == 1 && e.place >= Place::Keepsake
             });

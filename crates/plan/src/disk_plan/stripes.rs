@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use super::{accounts::DiskPlan, arrivals::Listed, entry::Place, record_map::Row};
+use super::{arrivals::Listed, entry::Place, plan::DiskPlan, record_map::Row};
 use crate::{MAX_PAYLOAD_BYTES, RecordId};
 
 /// About how many receivers the groups whose stripes interleave have together. To allow for more costs more than it saves.
@@ -25,17 +25,17 @@ impl DiskPlan {
             return;
         }
         for record in beyond_limit {
-            self.update(record, |entry| entry.place = Place::None);
+            self.accounts.update(record, |entry| entry.place = Place::None);
         }
         let (forgone, peak_bytes) = self.side_information_in_the_way(limit);
         for record in forgone {
-            self.update(record, |entry| entry.is_forgone = true);
+            self.accounts.update(record, |entry| entry.is_forgone = true);
         }
         let mut room = limit.saturating_sub(peak_bytes);
-        for record in self.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
+        for record in self.accounts.sorted(|entry| entry.place == Place::Keepsake).into_iter().rev() {
             match room.checked_sub(self.most_bytes(record)) {
                 Some(left) => room = left,
-                None => self.update(record, |entry| entry.place = Place::None),
+                None => _ = self.accounts.update(record, |entry| entry.place = Place::None),
             }
         }
     }
@@ -43,8 +43,8 @@ impl DiskPlan {
     /// What must go for the stream to keep to the `limit`, and the most that the disk then holds.
     fn side_information_in_the_way(&self, limit: u64) -> (Vec<RecordId>, u64) {
         let size = |record| self.most_bytes(record);
-        let is_only_side = |it| self.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
-        let share = u64::from(self.totals.slice_samples()) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
+        let is_only_side = |it| self.accounts.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
+        let share = u64::from(self.totals().slice_samples()) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
@@ -55,7 +55,8 @@ impl DiskPlan {
         }
         side.sort_by_key(|it| it.0);
         let mut side = VecDeque::from(side);
-        let kept = self.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
+        let kept =
+            self.accounts.sorted(|entry| entry.place < Place::Keepsake && (entry.held || entry.is_fetched()));
         let mut bytes: u64 = kept.into_iter().chain(side.iter().map(|it| it.1)).map(size).sum();
         let (mut forgone, mut peak_bytes) = (Vec::new(), 0);
         for (number, arrival) in self.arrivals.awaited().enumerate() {
@@ -76,7 +77,7 @@ impl DiskPlan {
 
     /// Whether the stream does without it. Its room may then be taken at any time, so nothing should be decoded with it.
     pub fn is_forgone(&self, record: impl Into<RecordId>) -> bool {
-        self.is(record.into(), |entry| entry.is_forgone)
+        self.accounts.is(record.into(), |entry| entry.is_forgone)
     }
 
     pub(super) fn awaits_stripes(&self) -> bool {
@@ -86,7 +87,7 @@ impl DiskPlan {
     /// Whether stripes can be in each other's way. It saves most jobs a look at every group.
     pub(super) fn may_have_stripes(&self) -> bool {
         !self.has_fixed_packets
-            && self.totals.slice_samples() <= MOST_SLICE_SAMPLES
+            && self.totals().slice_samples() <= MOST_SLICE_SAMPLES
             && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
     }
 
@@ -99,11 +100,11 @@ impl DiskPlan {
     }
 
     fn records_in(&self, rows: &[Row]) -> impl Iterator<Item = RecordId> {
-        rows.iter().map(|&row| self.entries.record_in(row))
+        rows.iter().map(|&row| self.accounts.record_in(row))
     }
 
     fn most_bytes(&self, record: RecordId) -> u64 {
-        let held = self.entries.get(record).filter(|entry| entry.held);
+        let held = self.accounts.get(record).filter(|entry| entry.held);
         held.map_or(self.sizes.bounds(record).1, |entry| entry.size)
     }
 }

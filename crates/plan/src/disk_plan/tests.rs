@@ -39,7 +39,7 @@ fn a_search_for_room_ends_at_the_first_sample_that_trainers_may_read() {
         looked_at.set(looked_at.get() + 1);
         false
     };
-    assert_eq!((plan.evict(SIZE, Claim::Layout, refuse), looked_at.get()), (None, 1));
+    assert_eq!((plan.accounts.evict(SIZE, Claim::Layout, refuse), looked_at.get()), (None, 1));
 }
 
 #[test]

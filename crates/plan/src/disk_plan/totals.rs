@@ -13,6 +13,7 @@ pub(super) struct Totals {
     incoming_bytes: u64,
     slice_samples: u32,
     slice_missing: u32,
+    awaited: u32,
     validation_bytes: u64,
     validation_missing_bytes: u64,
     validation_missing_samples: u32,
@@ -70,6 +71,11 @@ impl Totals {
         self.slice_missing
     }
 
+    /// How many records the stream, or the exchange, has yet to bring.
+    pub fn awaited(&self) -> u32 {
+        self.awaited
+    }
+
     pub fn validation_bytes(&self) -> u64 {
         self.validation_bytes
     }
@@ -96,6 +102,7 @@ impl Totals {
         bytes(&mut self.incoming_bytes, is_in_slice);
         samples(&mut self.slice_samples, is_in_slice);
         samples(&mut self.slice_missing, is_in_slice && !entry.held);
+        samples(&mut self.awaited, entry.awaited);
         bytes(&mut self.validation_bytes, validates);
         bytes(&mut self.validation_missing_bytes, validates && !entry.held);
         samples(&mut self.validation_missing_samples, validates && !entry.held);

@@ -3,20 +3,15 @@
 //! It is fetched like any sample that no stream offers. Only a disk that cannot hold it beside the slice that
 //! trainers read ever gives it up.
 
-use super::accounts::DiskPlan;
+use super::plan::DiskPlan;
 
 impl DiskPlan {
-    /// The budget, with a slice of this size.
-    pub(super) fn budget_with(&self, slice_bytes: u64) -> u64 {
-        self.budget.bytes(slice_bytes.saturating_add(self.totals.validation_bytes()))
-    }
-
     pub fn validation_bytes(&self) -> u64 {
-        self.totals.validation_bytes()
+        self.totals().validation_bytes()
     }
 
     /// Whether the part fits beside what trainers still read. If not, to fetch it would be in vain.
     pub fn validation_fits(&self) -> bool {
-        self.totals.pinned_bytes().saturating_add(self.totals.validation_bytes()) <= self.limit()
+        self.totals().pinned_bytes().saturating_add(self.totals().validation_bytes()) <= self.limit()
     }
 }

@@ -3,9 +3,9 @@
 use smallvec::SmallVec;
 
 use super::{
-    accounts::DiskPlan,
     arrivals::ArrivalId,
     entry::{Entry, Place},
+    plan::DiskPlan,
 };
 use crate::{Arrival, Needs, RecordId, SampleId, Stream, Wanted};
 
@@ -27,38 +27,41 @@ impl DiskPlan {
                         .is_striped(arrival.wants.len(), arrival.wants.iter().chain(&arrival.uses).copied()));
             // Two seats of one worker may want the same record. The first makes it.
             arrival.wants.retain(|&mut record| {
-                let Some(entry) = self.entries.get_mut(record).filter(|it| it.arrival.is_none()) else {
-                    return false;
+                let offer = |entry: &mut Entry| {
+                    let is_new = entry.arrival.is_none();
+                    if is_new {
+                        (entry.offered, entry.arrival) = (true, Some(ArrivalId::nth(index)));
+                        entry.awaited = costs_nothing && !entry.held;
+                    }
+                    is_new
                 };
-                (entry.offered, entry.arrival) = (true, Some(ArrivalId::nth(index)));
-                entry.awaited = costs_nothing && !entry.held;
-                true
+                self.accounts.update(record, offer) == Some(true)
             });
         }
-        let (limit, mut restorable) = (self.expected_limit(), self.totals.slice_samples());
+        let (limit, mut restorable) = (self.expected_limit(), self.totals().slice_samples());
         let mut ration = self.ration_bytes();
         let (missing, beyond_limit) = self.divide_layout(limit);
         for record in missing {
-            let entry = &mut self.entries[record];
-            if entry.place == Place::Lasting {
-                let Some(left) = ration.checked_sub(entry.size) else { continue };
-                ration = left;
-            }
-            entry.awaited = entry.offered;
-            // Copies with a due date are replaced by the scheme in time; lasting ones never would be.
-            if !entry.offered && entry.place == Place::Lasting && restorable > 0 {
-                entry.restore = true;
-                restorable -= 1;
-            }
+            self.accounts.update(record, |entry| {
+                if entry.place == Place::Lasting {
+                    let Some(left) = ration.checked_sub(entry.size) else { return };
+                    ration = left;
+                }
+                entry.awaited = entry.offered;
+                // Copies with a due date are replaced by the scheme in time; lasting ones never would be.
+                if !entry.offered && entry.place == Place::Lasting && restorable > 0 {
+                    entry.restore = true;
+                    restorable -= 1;
+                }
+            });
         }
-        self.awaited = self.entries.values().filter(|entry| entry.awaited).count() as u32;
         for Arrival { segment, wants, uses } in arrivals {
             let wants: SmallVec<[_; 8]> =
-                wants.iter().filter_map(|&record| self.entries.row_of(record)).collect();
-            let to_come = wants.iter().filter(|&&row| self.entries[row].awaited).count();
+                wants.iter().filter_map(|&record| self.accounts.row_of(record)).collect();
+            let to_come = wants.iter().filter(|&&row| self.accounts.at(row).awaited).count();
             let add_use = |&used: &RecordId| {
-                let row = self.entries.row_or_insert(used, || Entry::new(0, Place::None));
-                self.update_row(row, |entry| entry.uses += 1);
+                let row = self.accounts.row_or_insert(used, || 0);
+                self.accounts.update_row(row, |entry| entry.uses += 1);
                 row
             };
             let uses: SmallVec<[_; 8]> = uses.iter().filter(|_| to_come > 0).map(add_use).collect();
@@ -71,11 +74,11 @@ impl DiskPlan {
     /// mean slice loses much of it beside a light one, and all of that at once could cost over half of uncoded delivery.
     fn ration_bytes(&self) -> u64 {
         let (corpus_bytes, workers) =
-            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.totals.slice_samples().max(1)));
+            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.totals().slice_samples().max(1)));
         let has_shrunk = self.stream == Stream::Everything
-            && self.budget.bytes(0) < corpus_bytes
+            && self.limits.budget().bytes(0) < corpus_bytes
             && self.sizes.slice_deviation(workers as u32) > UNEVEN_DEVIATION
-            && self.totals.used_bytes() > corpus_bytes / 3;
+            && self.totals().used_bytes() > corpus_bytes / 3;
         if has_shrunk { corpus_bytes / RATION_DIVISOR } else { u64::MAX }
     }
 
@@ -92,66 +95,67 @@ impl DiskPlan {
         if self.has_fixed_packets && self.stream == Stream::Step {
             return self.needs_by_segment(is_usable);
         }
-        let offered = self.entries.values().filter(|entry| entry.offered).count() as u32;
-        let wanted = if self.awaited * 2 <= offered {
-            Wanted::Only(self.sorted(|entry| entry.awaited))
+        let offered = self.accounts.values().filter(|entry| entry.offered).count() as u32;
+        let wanted = if self.totals().awaited() * 2 <= offered {
+            Wanted::Only(self.accounts.sorted(|entry| entry.awaited))
         } else {
-            Wanted::AllBut(self.sorted(|entry| entry.offered && !entry.awaited))
+            Wanted::AllBut(self.accounts.sorted(|entry| entry.offered && !entry.awaited))
         };
-        let mut lacks = self.sorted(|entry| entry.uses > 0);
-        lacks.retain(|&record| !(self.is(record, |it| it.held && !it.is_forgone) && is_usable(record)));
+        let mut lacks = self.accounts.sorted(|entry| entry.uses > 0);
+        lacks.retain(|&record| {
+            !(self.accounts.is(record, |it| it.held && !it.is_forgone) && is_usable(record))
+        });
         Needs { wanted, lacks, resends: self.resends(), ..Needs::NOTHING }
     }
 
     /// The samples that the rest of the stream will be decoded with, each with its segment, in stream order.
     pub fn side_information(&self) -> impl Iterator<Item = (u32, RecordId)> {
         self.arrivals.awaited().flat_map(move |arrival| {
-            arrival.uses.iter().map(move |&used| (arrival.segment, self.entries.record_in(used)))
+            arrival.uses.iter().map(move |&used| (arrival.segment, self.accounts.record_in(used)))
         })
     }
 
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
     /// then the validation part, then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
-        let mut samples = self.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
-        samples.sort_by_cached_key(|&record| (!self.entries[record].pinned, self.entries[record].place));
+        let mut samples = self.accounts.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
+        samples.sort_by_cached_key(|&record| (!self.entry(record).pinned, self.entry(record).place));
         samples.into_iter().filter_map(RecordId::sample).collect()
     }
 
     /// Whether the stream, or in an exchange a peer, has yet to bring it.
     pub fn awaits(&self, record: impl Into<RecordId>) -> bool {
-        self.is(record.into(), |entry| entry.awaited)
+        self.accounts.is(record.into(), |entry| entry.awaited)
     }
 
     pub fn wants(&self, record: impl Into<RecordId>) -> bool {
-        self.is(record.into(), |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
+        self.accounts
+            .is(record.into(), |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
     }
 
     /// Where in the stream the sample comes, if that is known.
     pub fn segment_of(&self, record: impl Into<RecordId>) -> Option<u32> {
-        Some(self.arrivals.get(self.entries.get(record.into())?.arrival?).segment)
+        Some(self.arrivals.get(self.accounts.get(record.into())?.arrival?).segment)
     }
 
     /// The stream has done all it will for this sample, so its side information may go.
     pub fn stop_awaiting(&mut self, record: impl Into<RecordId>) {
-        let Some(entry) = self.entries.get_mut(record.into()) else { return };
-        entry.restore = false;
-        if !std::mem::take(&mut entry.awaited) {
-            return;
-        }
-        self.awaited -= 1;
-        let Some(arrival) = entry.arrival else { return };
+        let stop = |entry: &mut Entry| {
+            entry.restore = false;
+            std::mem::take(&mut entry.awaited).then_some(entry.arrival)?
+        };
+        let Some(arrival) = self.accounts.update(record.into(), stop).flatten() else { return };
         for used in SmallVec::<[_; 8]>::from_slice(self.arrivals.count_down(arrival)) {
-            self.update_row(used, |entry| entry.uses -= 1);
+            self.accounts.update_row(used, |entry| entry.uses -= 1);
         }
     }
 
     /// Nothing more will come from the stream.
     pub fn end_stream(&mut self) {
-        if self.awaited == 0 {
+        if self.totals().awaited() == 0 {
             return;
         }
-        for record in self.sorted(|entry| entry.awaited) {
+        for record in self.accounts.sorted(|entry| entry.awaited) {
             self.stop_awaiting(record);
         }
     }

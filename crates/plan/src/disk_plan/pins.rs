@@ -1,11 +1,13 @@
-//! Keeps the samples that trainers discarded last, for as long as the stream can do without their room.
+//! What trainers may read is *pinned*. So are their latest discards, for as long as the stream can do without the room.
 //!
 //! A sample is discarded when a loader reads it, which is before it is trained on, and long before a checkpoint
 //! passes it. So the latest discards are just what a restart reads again, and what a rank that lags behind
 //! another on the same samples has yet to read. See journal/no-gap-by-default.md.
 
-use super::accounts::DiskPlan;
-use crate::{Pace, RecordId};
+use std::collections::VecDeque;
+
+use super::plan::DiskPlan;
+use crate::{Pace, RecordId, SampleId};
 
 /// One sample in so many of the slice is kept. It also bounds how long a wrong pace can delay the stream.
 const MOST_KEPT_DIVISOR: u32 = 8;
@@ -20,37 +22,94 @@ pub enum Discard {
     Again,
 }
 
+#[derive(Default)]
+pub(super) struct Pins {
+    /// Pinned samples that trainers have discarded, the first to go first.
+    kept_discards: VecDeque<RecordId>,
+    follow_the_stream: bool,
+}
+
+impl Pins {
+    /// See [`DiskPlan::pin_slice_as_it_comes`].
+    pub fn follow_the_stream(&self) -> bool {
+        self.follow_the_stream
+    }
+}
+
 impl DiskPlan {
+    pub fn is_pinned(&self, record: impl Into<RecordId>) -> bool {
+        self.accounts.is(record.into(), |entry| entry.pinned)
+    }
+
+    pub fn pinned(&self) -> Vec<SampleId> {
+        self.accounts.sorted_samples(|entry| entry.pinned)
+    }
+
+    /// Whether trainers want a sample that is not held. It takes a pass over all samples.
+    pub fn lacks_pinned(&self) -> bool {
+        self.accounts.values().any(|entry| entry.pinned && !entry.held)
+    }
+
+    /// Trainers want to read this sample, so it is kept, or fetched if need be.
+    pub fn pin(&mut self, record: impl Into<RecordId>) {
+        let record = record.into();
+        let row = self.accounts.row_or_insert(record, || self.sizes.bounds(record).0);
+        self.accounts.update_row(row, |entry| entry.pinned = true);
+    }
+
+    /// Trainers read the coming slice already. So its samples are pinned as they come. To pin one that is
+    /// [on its way](Self::is_on_its_way) would have it fetched as well.
+    pub fn pin_slice_as_it_comes(&mut self) {
+        self.pins.follow_the_stream = true;
+    }
+
+    /// Whether a trainer that wants this sample has to wait for the stream.
+    pub fn is_on_its_way(&self, record: impl Into<RecordId>) -> bool {
+        self.pins.follow_the_stream && self.awaits(record.into())
+    }
+
+    pub fn unpin(&mut self, record: impl Into<RecordId>) {
+        let record = record.into();
+        let was_kept = self.accounts.update(record, |entry| {
+            entry.pinned = false;
+            std::mem::take(&mut entry.is_kept_discard)
+        });
+        if was_kept == Some(true) {
+            let place = self.pins.kept_discards.iter().position(|&kept| kept == record);
+            self.pins.kept_discards.remove(place.expect("a kept discard is listed"));
+        }
+    }
+
     /// Trainers do not expect to read the sample again. It stays pinned until later discards push it out.
     pub fn discard(&mut self, record: impl Into<RecordId>, discard: Discard) {
         let record = record.into();
-        let Some(entry) = self.entries.get_mut(record).filter(|it| it.pinned && !it.is_kept_discard) else {
+        let Some(entry) = self.accounts.get(record).filter(|it| it.pinned && !it.is_kept_discard) else {
             return;
         };
         if !entry.held {
             return self.unpin(record);
         }
-        entry.is_kept_discard = true;
+        self.accounts.update(record, |entry| entry.is_kept_discard = true);
         let place = if discard == Discard::Again { self.least_kept() } else { usize::MAX };
-        self.kept_discards.insert(place.min(self.kept_discards.len()), record);
+        self.pins.kept_discards.insert(place.min(self.pins.kept_discards.len()), record);
         // Towards the end of the epoch the stream needs all the room, whatever the pace says.
         self.keep_at_most(
-            (self.totals.slice_samples() / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize
+            (self.totals().slice_samples() / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize
         );
     }
 
     /// Unpins the oldest discards until the stream has room to go as far as the trainers' `pace` calls for.
     pub fn unpin_discards_if_late(&mut self, pace: Pace) {
         let (due, least) =
-            (pace.segments_due(self.unread_samples(), self.totals.slice_samples()), self.least_kept());
-        while self.kept_discards.len() > least && self.segment_limit_without_leeway() < due {
-            self.keep_at_most(self.kept_discards.len().saturating_sub(least.max(1)).max(least));
+            (pace.segments_due(self.unread_samples(), self.totals().slice_samples()), self.least_kept());
+        while self.pins.kept_discards.len() > least && self.segment_limit_without_leeway() < due {
+            self.keep_at_most(self.pins.kept_discards.len().saturating_sub(least.max(1)).max(least));
         }
     }
 
     /// The discards that are still pinned, the first to go first.
     pub fn kept_discards(&self) -> Vec<RecordId> {
-        self.kept_discards.iter().copied().collect()
+        self.pins.kept_discards.iter().copied().collect()
     }
 
     pub fn unpin_discards(&mut self) {
@@ -60,38 +119,34 @@ impl DiskPlan {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.keep_at_most(0);
-        for row in self.entries.rows() {
-            if self.entries[row].pinned {
-                self.update_row(row, |entry| entry.pinned = false);
-            }
-        }
+        self.accounts.update_each(|entry| entry.pinned, |entry| entry.pinned = false);
         self.keep_room_for_trainers(0);
     }
 
     pub(super) fn trainers_discard(&self) -> bool {
-        self.totals.pinned_bytes() < self.outgoing_bytes || !self.kept_discards.is_empty()
+        self.totals().pinned_bytes() < self.limits.outgoing_bytes() || !self.pins.kept_discards.is_empty()
     }
 
     /// Whether nearly all the room that there is has come from discards, a sample here and there. A cohort's run
     /// would then be cut at every hole, where a sample on its own gets the hole that fits it best.
     pub(super) fn room_is_scattered(&self) -> bool {
         self.trainers_discard()
-            && self.totals.outgoing_samples() > 0
-            && !self.has_room(self.outgoing_bytes / 4)
+            && self.totals().outgoing_samples() > 0
+            && !self.has_room(self.limits.outgoing_bytes() / 4)
     }
 
     /// Of the slice that trainers read, those that they have yet to discard.
     pub fn unread_samples(&self) -> u32 {
-        self.totals.pinned_samples() - self.kept_discards.len() as u32
+        self.totals().pinned_samples() - self.pins.kept_discards.len() as u32
     }
 
     fn least_kept(&self) -> usize {
-        (self.totals.slice_samples() / LEAST_KEPT_DIVISOR) as usize
+        (self.totals().slice_samples() / LEAST_KEPT_DIVISOR) as usize
     }
 
     fn keep_at_most(&mut self, samples: usize) {
-        while self.kept_discards.len() > samples {
-            self.unpin(self.kept_discards[0]);
+        while self.pins.kept_discards.len() > samples {
+            self.unpin(self.pins.kept_discards[0]);
         }
     }
 }

@@ -1,0 +1,51 @@
+//! The two limits on what is held: the budget, which may follow the slices, and the length of the data file.
+
+use super::{budget::Budget, totals::Totals};
+
+pub(super) struct Limits {
+    budget: Budget,
+    capacity_bytes: u64,
+    /// A lower bound, if samples of the readable slice were lost before their size was known.
+    outgoing_bytes: u64,
+    has_rounds: bool,
+}
+
+impl Limits {
+    pub fn new(budget: Budget, outgoing_bytes: u64, has_rounds: bool) -> Self {
+        Self { budget, capacity_bytes: u64::MAX, outgoing_bytes, has_rounds }
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.budget
+    }
+
+    /// Of the slice that trainers read.
+    pub fn outgoing_bytes(&self) -> u64 {
+        self.outgoing_bytes
+    }
+
+    /// The budget in bytes, if the coming slice and the validation part weigh so much.
+    pub fn budget_bytes_with(&self, incoming_bytes: u64, validation_bytes: u64) -> u64 {
+        // With rounds, what trainers pin must keep to the budget, and so cannot set it.
+        let outgoing_bytes = if self.has_rounds { 0 } else { self.outgoing_bytes };
+        self.budget.bytes(outgoing_bytes.max(incoming_bytes).saturating_add(validation_bytes))
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    pub fn set_capacity(&mut self, bytes: u64) {
+        self.capacity_bytes = bytes;
+    }
+
+    /// A sample that trainers wait for has proved to be of this size, which `totals` count already.
+    pub fn learn_pinned_size(&mut self, size: u64, totals: &Totals) {
+        if !self.has_rounds {
+            self.outgoing_bytes = self.outgoing_bytes.max(totals.pinned_bytes());
+        } else if !matches!(self.budget, Budget::Fixed(_)) {
+            // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
+            self.budget = self.budget.at_least(size.saturating_add(totals.validation_bytes()));
+        }
+    }
+}

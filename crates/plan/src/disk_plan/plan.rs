@@ -1,0 +1,257 @@
+//! The disk plan itself: how it is made, and what it is told as records come and go.
+
+use super::{
+    accounts::Accounts,
+    arrivals::Arrivals,
+    budget::Budget,
+    cohorts::{Cohort, Cohorts, Departure},
+    entry::{Entry, Place},
+    exchange::Exchange,
+    limits::Limits,
+    pins::Pins,
+    record_map::RecordMap,
+    room::Losses,
+    share::Share,
+    totals::Totals,
+};
+use crate::{Holding, RecordId, SampleId, SizeProfile, Stream};
+
+/// The first five fields never change, and each of the others keeps its state to its own module.
+pub struct DiskPlan {
+    pub(super) sizes: SizeProfile,
+    pub(super) stream: Stream,
+    /// See [`Share::has_fixed_packets`].
+    pub(super) has_fixed_packets: bool,
+    pub(super) has_xors: bool,
+    /// See [`Share::has_rounds`].
+    pub(super) has_rounds: bool,
+
+    pub(super) accounts: Accounts,
+    pub(super) arrivals: Arrivals,
+    cohorts: Cohorts,
+    pub(super) limits: Limits,
+    pub(super) pins: Pins,
+    pub(super) exchange: Exchange,
+    pub(super) losses: Losses,
+}
+
+impl DiskPlan {
+    /// `held` is what the disk holds now, with sizes. `pinned` is what trainers may still read, and
+    /// `outgoing_bytes` the size of their whole slice. What has no further use is left for [`Self::take_spent`].
+    pub fn new(
+        mut share: Share,
+        sizes: &SizeProfile,
+        budget: Budget,
+        held: impl IntoIterator<Item = (RecordId, u64)>,
+        pinned: impl IntoIterator<Item = SampleId>,
+        outgoing_bytes: u64,
+    ) -> Self {
+        // In ascending order, each pass below sweeps the entries once.
+        share.holdings.sort_by_key(|holding| holding.record);
+        share.owed.sort_unstable();
+        let held: Vec<_> = held.into_iter().collect();
+        let placed =
+            share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
+        let samples = placed.chain(held.iter().map(|it| it.0)).collect();
+        let mut entries = RecordMap::new(samples, |record| Entry::new(sizes.bounds(record).0, Place::None));
+        for holding in share.holdings {
+            let entry = &mut entries[holding.record];
+            entry.place = holding.due.map_or(Place::Lasting, |due| {
+                if due == 0 { Place::Slice } else { Place::DueIn(due.try_into().unwrap_or(u16::MAX)) }
+            });
+            (entry.offered, entry.departure) = (
+                !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest),
+                Some(Departure::after(holding)),
+            );
+        }
+        for record in share.validation.iter().copied().map(RecordId::from) {
+            let entry = &mut entries[record];
+            (entry.place, entry.departure) =
+                (Place::Validation, Some(Departure::after(Holding { record, due: None })));
+        }
+        for last_use in share.last_uses {
+            if let Some(departure) = entries.get_mut(last_use.record).and_then(|it| it.departure.as_mut()) {
+                *departure = Departure::at(last_use);
+            }
+        }
+        for (record, size) in held {
+            let entry = &mut entries[record];
+            (entry.size, entry.held, entry.departure) = (size, true, None);
+        }
+        let mut pinned = Vec::from_iter(pinned);
+        pinned.sort_unstable();
+        for record in pinned {
+            if let Some(entry) = entries.get_mut(record.into()) {
+                entry.pinned = entry.held;
+            }
+        }
+
+        let accounts = Accounts::new(entries);
+        let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes());
+        let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
+        let mut plan = Self {
+            sizes: sizes.clone(),
+            stream: share.stream,
+            has_fixed_packets: share.has_fixed_packets,
+            has_xors,
+            has_rounds: share.has_rounds,
+            arrivals: Arrivals::default(),
+            cohorts: Cohorts::of(
+                accounts.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),
+            ),
+            limits: Limits::new(budget, outgoing_bytes, share.has_rounds),
+            pins: Pins::default(),
+            exchange: Exchange::default(),
+            losses: Losses::default(),
+            accounts,
+        };
+        let mut arrivals = share.arrivals;
+        if share.has_keepsakes {
+            plan.choose_keepsakes();
+        }
+        plan.count_on_resends(share.epoch, &mut arrivals);
+        plan.choose_wants(arrivals);
+        plan.begin_exchange(&share.owed, &share.kept);
+        plan.accounts.find_spent();
+        plan
+    }
+
+    pub fn holds(&self, record: impl Into<RecordId>) -> bool {
+        self.accounts.is(record.into(), |entry| entry.held)
+    }
+
+    /// Absent unless it is held.
+    pub fn size_of(&self, record: impl Into<RecordId>) -> Option<u64> {
+        self.accounts.get(record.into()).filter(|entry| entry.held).map(|entry| entry.size)
+    }
+
+    /// Makes the next questions about these records quick.
+    pub fn prefetch(&self, records: &[RecordId]) {
+        self.accounts.prefetch(records);
+    }
+
+    /// The sample now takes up room, which [`Self::make_room`] found for it.
+    pub fn stored(&mut self, record: impl Into<RecordId>, size: u64) {
+        let record = record.into();
+        self.learn_size(record, size);
+        let pins_slice = self.pins.follow_the_stream();
+        let is_pinned = self.accounts.update(record, |entry| {
+            (entry.held, entry.pinned) = (true, entry.pinned || (pins_slice && entry.place == Place::Slice));
+            entry.pinned
+        });
+        if is_pinned == Some(true) {
+            self.exchange.give_kept_room(size);
+        }
+    }
+
+    /// The sample is off the disk, for whatever reason.
+    pub fn removed(&mut self, record: impl Into<RecordId>) {
+        self.accounts.update(record.into(), |entry| entry.held = false);
+    }
+
+    pub fn held(&self) -> Vec<RecordId> {
+        self.accounts.sorted(|entry| entry.held)
+    }
+
+    /// Samples that have lost their use since the last call. They stay held, for [`Self::remove_if_spent`].
+    pub fn take_newly_spent(&mut self) -> Vec<RecordId> {
+        self.accounts.take_newly_spent()
+    }
+
+    /// Leaves in the list, and counts as removed, those that are still held and still of no use.
+    pub fn remove_if_spent(&mut self, samples: &mut Vec<RecordId>) {
+        samples.retain(|&record| {
+            let remove = |entry: &mut Entry| entry.is_spent() && std::mem::take(&mut entry.held);
+            self.accounts.update(record, remove) == Some(true)
+        });
+    }
+
+    /// Both of the above at once. Unless all that was stored is durable, a crash may then cost plain sends.
+    pub fn take_spent(&mut self) -> Vec<RecordId> {
+        let mut spent = self.take_newly_spent();
+        self.remove_if_spent(&mut spent);
+        spent
+    }
+
+    /// Counts the sample as come. One that was not expected, or comes a second time, is on its own.
+    pub fn join_cohort(&mut self, record: impl Into<RecordId>) -> Cohort {
+        let record = record.into();
+        let departure = self.accounts.update(record, |entry| entry.departure.take()).flatten();
+        let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(record)));
+        cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
+    }
+
+    /// The stream has come to this segment. True once for each older cohort that it has used up by then,
+    /// whose room is therefore worth a sync.
+    pub fn cohort_has_left_by(&mut self, segment: u32) -> bool {
+        self.cohorts.pass_to(segment)
+    }
+
+    /// The coming slice, in ascending order.
+    pub fn slice(&self) -> Vec<RecordId> {
+        self.accounts.sorted(|entry| entry.place == Place::Slice)
+    }
+
+    /// What is held of it.
+    pub fn held_of_slice(&self) -> Vec<RecordId> {
+        self.accounts.sorted(|entry| entry.held && entry.place == Place::Slice)
+    }
+
+    pub fn is_in_slice(&self, record: RecordId) -> bool {
+        self.accounts.is(record, |entry| entry.place == Place::Slice)
+    }
+
+    /// (held, all) samples of the coming slice.
+    pub fn slice_progress(&self) -> (u32, u32) {
+        (self.totals().slice_samples() - self.totals().slice_missing(), self.totals().slice_samples())
+    }
+
+    /// The slice and the validation part are whole, and no side information is still on its way.
+    pub fn is_complete(&self) -> bool {
+        self.totals().slice_missing() == 0
+            && self.totals().validation_missing_samples() == 0
+            && self.totals().awaited() == 0
+    }
+
+    /// About how many more samples the disk will hold than it does.
+    pub fn expected_growth(&self) -> usize {
+        let missing = self.totals().awaited().max(self.totals().slice_missing())
+            + self.totals().validation_missing_samples();
+        let mean_bytes = self.sizes.bytes().div_ceil(self.sizes.samples().max(1)).max(1);
+        (self.limit().saturating_sub(self.totals().used_bytes()) / mean_bytes).min(missing.into()) as usize
+    }
+
+    /// More than a twentieth of a slice is still expected from the stream.
+    pub fn awaits_much(&self) -> bool {
+        self.totals().awaited() > self.totals().slice_samples() / 20
+    }
+
+    pub fn awaits_stream(&self) -> bool {
+        self.totals().awaited() > 0
+    }
+
+    /// How many samples [`Self::segment_limit`] and [`Self::to_fetch`] have to go through.
+    pub fn tracked_samples(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// Sizes are known only roughly until a label tells, and a budget that follows the slice grows with them.
+    pub fn learn_size(&mut self, record: impl Into<RecordId>, size: u64) {
+        let Some(row) = self.accounts.row_of(record.into()).filter(|&row| !self.accounts.at(row).held) else {
+            return;
+        };
+        self.accounts.update_row(row, |entry| entry.size = size);
+        if self.accounts.at(row).pinned {
+            self.limits.learn_pinned_size(size, self.accounts.totals());
+        }
+    }
+
+    /// The record must be tracked.
+    pub(super) fn entry(&self, record: RecordId) -> Entry {
+        self.accounts.get(record).expect("the record is tracked")
+    }
+
+    pub(super) fn totals(&self) -> &Totals {
+        self.accounts.totals()
+    }
+}
