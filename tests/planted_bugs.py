@@ -91,9 +91,9 @@ BUGS = {
     "pace only one copy of a repeated sample": [("sender/src/unicast.rs", "burst.to.listed().max(1)", "1")],
     "take the validation part out of the spare": [
         (
-            "plan/src/disk_plan/validation.rs",
-            "slice_bytes.saturating_add(self.totals.validation_bytes())",
-            "slice_bytes",
+            "plan/src/disk_plan/limits.rs",
+            "max(incoming_bytes).saturating_add(validation_bytes)",
+            "max(incoming_bytes).saturating_add(0 * validation_bytes)",
         ),
     ],
     "forget the validation part of the released epoch when the members change": [
