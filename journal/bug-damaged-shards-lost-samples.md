@@ -15,8 +15,19 @@ up to 4 MiB is one record of some factor. Of 60 downloads of 400 small samples t
 a clear error beats lost samples. Factors up to 20 pass, and powers of two up to 2,048. So do 40, 100, 126, 200, 500, 1000, 4096 and 8192, unless the last entry ends in a block of zeros, or the zeros start at a page of a shard
 whose length fits the default factor. Others may be refused.
 
-**What is left.** A cut passes if it leaves a whole shard of one of those factors: always in the last 10 KiB, and earlier only if the length happens to fit. Nor can zeros inside one entry's contents be told from data.
-Such a file has the very bytes that `tar --delete` leaves, so it lies outside the fault model. It is refused if a list beside it counts more samples.
+**Cuts in the last 10 KiB.** These leave a valid tar file, so one shard proves nothing. But a corpus has many, and `formats/tar_end.rs` refuses a shard that ends in a way that nothing else in it does:
+
+| where the download stopped | what shows |
+|---|---|
+| inside the last entry | it ends in zeros, and no entry of that field in the middle of any shard does |
+| between the entries of one sample | the last sample lacks a field that all samples in the middle of any shard have, and the zeros have room for it |
+| anywhere, if the writer fills no record, as Go's and Rust's do | more than two blocks of zeros, which fit no factor, or only an odd one while most shards have none |
+
+Judging each shard alone was the first plan. A field that one sample in n lacks would then refuse a sound shard of n samples with a chance of about 1/(e n), which adds up over thousands of shards.
+
+**What is left.** A cut at a sample's first header, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
+We thought of refusing a shard with fewer samples than its neighbours. But each process of a parallel writer ends on a short shard, and img2dataset's all differ, so right corpora would be refused.
+It is refused only if a list beside it counts more samples. Zeros in the middle of an entry cannot be told from data either.
 
 **Tests.** `zeros_in_place_of_entries_are_damage`, `zeros_from_the_last_block_of_an_entry_are_damage` and `entries_that_could_lead_outside_are_refused` in crates/corpus/tests/corpus/shards.rs; `test_a_shard_with_an_unusual_blocking_factor_is_read`.
 

@@ -29,6 +29,17 @@ Other server errors are waited out only once the store has answered. Before that
 | a sender's requests from 5 to 15 s into `Retry-After: 300` | hundreds a second | 0 |
 | `run`, with 30 s of 429 during indexing | exits with 2 | exits with 0, 31 s after the first 429 |
 
-## Still open
+## Google's tokens
 
-Google's library has its own HTTP client, so its requests for tokens pass no gate. It repeats a failed one every 10 s.
+Google's library has its own HTTP client, so its requests pass no gate, and it repeats a refused one every 10 s.
+
+| option | outcome |
+|---|---|
+| `reqsign-google`, which takes our client | read, not built. It ignores a file's `token_uri`, lacks the accounts of workforce logins, and keeps a self-signed token private |
+| a forwarder on loopback, written into the account's URLs | not built: an `http_proxy` would then get refresh tokens in the clear |
+| **drop the library's account for the pause** | chosen |
+
+The library keeps the headers of the metadata service, so that pause is kept exactly. It throws away those of a user's or a federated login.
+There we wait 10 s, send one empty request through our own client to read `Retry-After`, and keep that. With no header, the pause doubles up to five minutes.
+
+**Left:** impersonation has retries of its own for a minute, and that one empty request may come early. And in the last four minutes of a token that is still good, the library hides its failures, and asks every 10 s.

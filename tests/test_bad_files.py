@@ -253,6 +253,45 @@ def test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count(fo
     assert_refused(plan_of(folder), folder / "0.tar", "1 of the 2 samples")
 
 
+def captioned(samples):
+    fields = {"jpg": b"x" * 3000, "txt": b"a caption"}
+    return {f"{number}.{field}": data for number in range(samples) for field, data in fields.items()}
+
+
+def stopped_at(shard, offset):
+    return shard[:offset].ljust(len(shard), b"\0")
+
+
+@pytest.mark.parametrize("lost", [b"19.txt", b"a caption", b"x" * 100])
+def test_a_download_that_stopped_within_its_last_sample_is_refused(folder, lost):
+    shard = tar_of(captioned(20))
+    (folder / "0.tar").write_bytes(shard)
+    (folder / "1.tar").write_bytes(stopped_at(shard, shard.rindex(lost)))
+    assert_refused(plan_of(folder), folder / "1.tar", "cut short", "--train-on")
+    assert indexed(folder, "--train-on", "1.tar")[0] == 40
+
+
+@pytest.mark.parametrize("caption", [None, bytes(8)])
+def test_a_last_sample_may_be_odd_in_a_way_that_others_are(folder, caption):
+    for name, odd in [("0.tar", "3.txt"), ("1.tar", "19.txt")]:
+        files = captioned(20) | {odd: caption}
+        (folder / name).write_bytes(tar_of({key: data for key, data in files.items() if data}))
+    assert indexed(folder)[0] == 40
+
+
+@pytest.mark.parametrize("samples", range(5, 10))
+def test_lost_samples_show_in_shards_whose_writer_fills_no_record(folder, samples):
+    shard = tar_of({f"{number}.txt": b"x" * 512 for number in range(samples + 5)})
+    shard = shard.rstrip(b"\0") + bytes(1024)
+    if len(shard) % 10240 == 0:
+        shard = tar_of({"a.txt": b"x" * 512})[:1024] + shard
+    for name in "012":
+        (folder / f"{name}.tar").write_bytes(shard)
+    assert indexed(folder)[0] == 3 * (len(shard) // 1024 - 1)
+    (folder / "1.tar").write_bytes(stopped_at(shard, len(shard) - 2048))
+    assert_refused(["index", folder], folder / "1.tar", "more zeros", "--train-on")
+
+
 def test_a_cut_download_has_the_very_bytes_of_such_a_shard(folder):
     sound = shard_with_a_long_record(folder, b"x" * (4096 - 512), "-b", "1000").read_bytes()
     rest = tarfile.TarInfo("b.jpg")

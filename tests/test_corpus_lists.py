@@ -3,6 +3,7 @@
 import gzip
 import json
 import shutil
+import subprocess
 import sys
 
 import datasets
@@ -17,6 +18,7 @@ from test_bad_files import tar_of, zstd
 from test_bad_input import assert_refused
 from test_formats import received
 from test_selection import indexed, plan_of, write_files
+from web_store import serving
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -56,16 +58,6 @@ def test_energons_held_out_shards_are_refused_until_the_user_says_what_they_are_
     ("name", "record", "word"),
     [
         (".nv-meta/split.json", {"split_parts": {"train": ["shard_00{0,1,2,3}.tar"]}}, "not among"),
-        (
-            ".nv-meta/split.yaml",
-            {"split_parts": {"train": list(SHARDS)}, "exclude": ["shard_004.tar"]},
-            "is excluded",
-        ),
-        (
-            ".nv-meta/split.yaml",
-            {"split_parts": {"train": list(SHARDS), "val": []}, "exclude": ["shard_004.tar/4"]},
-            'sample "4"',
-        ),
         (
             "shardindex.json",
             {"shardlist": [{"url": f"gs://b/{name}"} for name in list(SHARDS)[:4]]},
@@ -174,29 +166,55 @@ def test_a_card_holds_files_out_though_its_default_configuration_is_absent(folde
     assert_refused(["index", folder], "c.jsonl", "held out")
 
 
-@pytest.mark.parametrize(
-    ("name", "contents"), [("a.tar", SHARDS["shard_000.tar"]), ("x/a.jsonl", {})], ids=["tar", "jsonl"]
-)
-def test_a_sample_that_energon_excludes_from_the_only_shard_is_not_trained_on(folder, name, contents):
-    splits = {"split_parts": {"train": [name]}, "exclude": [f"{name}/0"]}
-    write(folder, {name: contents, ".nv-meta/split.yaml": splits})
-    assert_refused(["index", folder], name, 'sample "0"')
+@pytest.mark.parametrize("ending", ["tar", "tar.gz"])
+def test_what_energon_excludes_is_left_out(up, folder, ending):
+    pack = gzip.compress if ending == "tar.gz" else bytes
+    names = [f"{number}.{ending}" for number in range(3)]
+    shard = tar_of({f"x/{stem}.txt": stem.encode() for stem in "abc"})
+    write(folder, {names[0]: pack(shard), names[1]: b"damaged", names[2]: pack(shard)})
+    splits = {"split_parts": {"train": names}, "exclude": [names[1], f"{names[0]}/x/{{a,c}}"]}
+    write(folder, {".nv-meta/split.yaml": splits, "sizes.json": dict.fromkeys(names, 3)})
+    samples, log = indexed(folder)
+    assert samples == 4
+    assert f"leaving out {names[1]}" in log
+    assert f"leaving out 2 samples of {names[0]}" in log
+    cluster = up(2, corpus=folder)
+    expected = [f"{names[0]}/x/b", *(f"{names[2]}/x/{stem}" for stem in "abc")]
+    assert sorted(received(cluster, decode=bytes)) == expected
+    job = cluster.epoch(0)["w0"].job
+    cluster.stop()
+    for name in names:
+        (folder / name).touch()
+    with Cluster(folder, cluster.run, 2) as resumed:
+        assert resumed.epoch(1)["w0"].job == job
+    write(folder, {names[1]: pack(shard)})
+    assert indexed(folder, "--train-on", names[1])[0] == 7
+    assert indexed(folder, "--exclude", ".nv-meta")[0] == 9
+    write(folder, {".nv-meta/split.yaml": splits | {"exclude": [f"{names[2]}/x/a"]}})
+    assert indexed(folder)[0] == 8
 
 
+def test_a_row_that_energon_excludes_is_not_trained_on(folder):
+    splits = {"split_parts": {"train": ["x/a.jsonl"]}, "exclude": ["x/a.jsonl/0"]}
+    write(folder, {"x/a.jsonl": {}, ".nv-meta/split.yaml": splits})
+    assert_refused(["index", folder], "x/a.jsonl", 'sample "0"')
+
+
+DEEP = "a/b/c/d/e"
 ABOVE = {
-    ".nv-meta": {".nv-meta/split.yaml": SPLITS.replace(b"shard_", b"a/b/shard_")},
+    ".nv-meta": {".nv-meta/split.yaml": SPLITS.replace(b"shard_", f"{DEEP}/shard_".encode())},
     "README.md": {
-        "README.md": b"---\nconfigs: [data_files: [a/b/*0.tar, {split: test, path: a/b/*3.tar}]]\n---"
+        "README.md": b"---\nconfigs: [data_files: [a/**/*0.tar, {split: test, path: a/**/*3.tar}]]\n---"
     },
 }
 
 
 @pytest.mark.parametrize("name", ABOVE)
 def test_a_list_above_the_corpus_holds_its_shards_out(monkeypatch, folder, name):
-    objects = {f"a/b/{shard}": SHARDS[shard] for shard in ("shard_000.tar", "shard_003.tar")}
+    objects = {f"{DEEP}/{shard}": SHARDS[shard] for shard in ("shard_000.tar", "shard_003.tar")}
     write(folder, objects)
     with bucket(monkeypatch, objects):
-        corpora = [folder / "a/b", "s3://bucket/a/b"]
+        corpora = [folder / DEEP, f"s3://bucket/{DEEP}"]
         assert [indexed(corpus, GAP)[0] for corpus in corpora] == [2, 2]
         objects |= ABOVE[name]
         write(folder, ABOVE[name])
@@ -205,6 +223,26 @@ def test_a_list_above_the_corpus_holds_its_shards_out(monkeypatch, folder, name)
             assert indexed(corpus, GAP, "--validation", "*3.tar")[0] == 1
             assert indexed(corpus, GAP, "--exclude", name)[0] == 2
             assert indexed(f"{corpus}/shard_003.tar")[0] == 1
+
+
+@pytest.mark.parametrize("name", ABOVE)
+@pytest.mark.parametrize("absent", [404, 403, 500, 503])
+def test_a_list_above_a_corpus_on_a_web_server_holds_its_shards_out(folder, name, absent):
+    write(folder, {f"{DEEP}/{shard}": contents for shard, contents in SHARDS.items()})
+    with serving(folder) as server:
+        server.interfere = lambda request: None if (folder / request.path[1:]).exists() else (absent, b"")
+        corpus = f"{server.url}/{DEEP}/shard_{{000..003}}.tar"
+        assert indexed(corpus)[0] == 4
+        write(folder, ABOVE[name])
+        # A slow listing logs its progress before the error.
+        done = subprocess.run(["reshuffle", *map(str, plan_of(corpus))], capture_output=True, text=True)
+        assert done.returncode == 2
+        assert all(word in done.stderr for word in ("shard_003.tar", "held out", name, "--validation"))
+
+
+def test_a_list_above_plain_files_holds_them_out(folder):
+    write(folder / "speech", {"yes/1.wav": b"1", "yes/2.wav": b"2", "testing_list.txt": b"yes/2.wav"})
+    assert_refused(["index", folder / "speech/yes"], "2.wav", "held out", "testing_list.txt")
 
 
 @pytest.mark.parametrize(
@@ -269,6 +307,13 @@ def test_files_that_spark_has_not_committed_are_refused(folder, log):
         ("shard-000000 shard-000001 shard-000003", "shard-000002"),
         ("00 01 03", "02"),
         (" ".join(f"shard_{number}" for number in range(12) if number != 9), "shard_9"),
+        ("shard-8 shard-9 shard-11", "shard-10"),
+        ("part-1 part-3", "part-2"),
+        ("s-0 s-2", "s-1"),
+        ("wiki_98 wiki_99 wiki_101", "wiki_100"),
+        ("001 002 004", "003"),
+        ("c4-0.utf8 c4-1.utf8 c4-3.utf8", "c4-2.utf8"),
+        ("a_1_of_2", "a_0_of_2"),
     ],
 )
 def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, missing):
@@ -287,6 +332,9 @@ def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, m
         "a-0-of-2.jsonl a-1-of-2.jsonl a-2-of-2.jsonl",
         "x/a-0-of-2.jsonl y/a-1-of-2.jsonl z/a-0-of-1.jsonl",
         "2019.jsonl 2021.jsonl 2020-01.jsonl 2020-03.jsonl speaker_001.jsonl speaker_003.jsonl",
+        "best_1_of_10.jsonl best_1_of_20.jsonl train_1k.jsonl train_2k.jsonl train_4k.jsonl",
+        "train-2019.jsonl train-2020.jsonl train-2022.jsonl 2020-01-01.jsonl 2020-01-02.jsonl 2020-01-04.jsonl",
+        "train-100.jsonl train-360.jsonl rank0_shard0.jsonl rank1_shard0.jsonl rank1_shard1.jsonl",
         "offset-00000.jsonl offset-01000.jsonl part-00000.jsonl part-00002.jsonl",
         "cat/0000.jpg cat/0002.jpg scan/page-00001-of-00003.jpg scan/page-00001-of-00002.jpg",
     ],
@@ -294,6 +342,18 @@ def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, m
 def test_other_numbers_in_names_are_no_gap(folder, paths):
     write_files(folder, paths)
     assert indexed(folder) == (len(paths.split()), "")
+
+
+def test_a_long_gap_is_refused_too(folder):
+    write_files(folder, "shard-1.jsonl shard-2.jsonl shard-40.jsonl")
+    assert_refused(["index", folder], "shard-3.jsonl", "3 of 40", GAP)
+
+
+def test_folders_that_are_shards_are_held_to_their_numbers_too(folder):
+    write_files(folder, "shard_0/a.jsonl shard_1/a.jsonl shard_2/a.jsonl")
+    assert indexed(folder, "--exclude", "/shard_1/a.jsonl")[0] == 2
+    shutil.rmtree(folder / "shard_1")
+    assert_refused(["index", folder], folder / "shard_1", "is missing", GAP)
 
 
 def test_shards_that_are_taken_whole_are_held_to_their_numbers_too(folder):

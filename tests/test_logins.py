@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import math
 import re
 import time
 from urllib.parse import parse_qs
@@ -179,12 +180,29 @@ def test_keys_are_renewed_before_the_store_turns_them_down(cloud, up, monkeypatc
     wait_until(lambda: cluster.epoch(next(epochs)) and cloud.issued > before, "the keys are renewed")
 
 
-@pytest.mark.parametrize("how", ["s3 web identity", "s3 instance", "gs federated"])
+@pytest.mark.parametrize("how", ["s3 web identity", "s3 instance", "gs federated", "gs instance"])
 def test_a_throttled_login_is_waited_for(cloud, monkeypatch, how):
     export(monkeypatch, cloud.log_in(how))
     cloud.quota = Quota([lambda _request: True])
     assert indexed(f"{how[:2]}://{OBJECTS}")[0] == len(SAMPLES)
     assert (cloud.quota.kinds, cloud.quota.too_early) == ([], [])
+
+
+@pytest.mark.parametrize(("how", "early"), [("gs instance", 0), ("gs user", 1)])
+def test_googles_library_is_kept_from_a_service_that_asks_for_a_long_pause(cloud, monkeypatch, how, early):
+    """The library would ask every 10 s. Where it hides the header, one empty request reads it."""
+    export(monkeypatch, cloud.log_in(how))
+    refused, until = [], []
+
+    def throttle(request):
+        until[:] = until or [time.monotonic() + 12]
+        if (left := until[0] - time.monotonic()) > 0:
+            refused.append(getattr(request, "body", b""))
+            return 429, b"", {"Retry-After": math.ceil(left)}
+
+    cloud.quota = throttle
+    assert indexed(f"gs://{OBJECTS}")[0] == len(SAMPLES)
+    assert refused[1:] == [b""] * early
 
 
 def test_a_profile_gives_the_endpoint_and_the_region(cloud, monkeypatch):

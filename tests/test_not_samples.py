@@ -4,13 +4,16 @@ import gzip
 import io
 import random
 import struct
+import zipfile
 import zlib
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from pyarrow import orc
 
 from memory_bucket import bucket
+from test_bad_files import tar_of
 from test_bad_input import assert_refused
 from test_corpus_lists import TAR, write
 from test_formats import received
@@ -54,6 +57,10 @@ NO_SAMPLES = {
     "news.en-00001-of-00001": (b"one\ntwo\n", "shards"),
     "c4-00000-of-00001.json": (b"[{}, {}]", "shards of .json"),
     "shard-0": (TAR, "tar shard"),
+    "cat/8.bin": (tar_of(dict.fromkeys(["a.jpg", "a.cls", "b.jpg", "b.cls"], b"1")), "tar shard"),
+    "store": (b"SQLite format 3\0", "SQLite"),
+    "part-00000-3fa85f64-5717-4562-b3fc-2c963f66afa6-c000.csv": (b"a,b\n1,2\n", "shards of .csv"),
+    "data_batch_1": (b"\x80\x02}", "shards"),
     "cat/2.jpg": (LFS, "Git LFS"),
     "cat/3.jpg": (b"/annex/objects/SHA256E-s9--00.jpg\n", "git-annex"),
     "cat/4.jpg": (b"../.git/annex/objects/a/b/SHA256E-s9--00.jpg", "git-annex"),
@@ -118,6 +125,55 @@ def test_a_whole_split_in_one_container_is_no_sample(folder, name):
     assert indexed(folder) == (20, "")
 
 
+def array(*shape):
+    np.save(written := io.BytesIO(), np.zeros(shape, "u1"))
+    return written.getvalue()
+
+
+def archive(files):
+    with zipfile.ZipFile(written := io.BytesIO(), "w") as zipped:
+        for number in range(files):
+            zipped.writestr(f"{number}.jpg", b"")
+    return written.getvalue()
+
+
+DATASETS = {
+    "lone json": {"alpaca.json": [{"text": "a"}, {"text": "b"}], "README.md": b"# Alpaca"},
+    "lone h5": {"data.h5": b"\x89HDF\r\n\x1a\n"},
+    "lone npy": {"digits.npy": array(20, 8, 8)},
+    "lone txt": {"input.txt": b"a line\n" * 1000},
+    "json": {"a.json": [{"text": "a"}] * 1000, "b.json": {}},
+    "csv": {"a.csv.gz": gzip.compress(b"text,label\n" + b"a fine film,1\n" * 1000), "b.csv": b""},
+    "zip": {"a.zip": archive(1000), "b.zip": archive(1)},
+    "npy": {"images.npy": array(20, 8, 8), "labels.npy": array(20)},
+}
+
+
+@pytest.mark.parametrize("files", DATASETS.values(), ids=DATASETS)
+def test_a_dataset_in_a_few_files_is_known_by_what_they_hold(folder, files):
+    write(folder, files)
+    assert_refused(["index", folder], next(iter(files)), "would be one sample", "--format files")
+    assert indexed(folder, "--format", "files")[0] == len(files)
+
+
+@pytest.mark.parametrize(
+    ("ending", "contents"),
+    [
+        ("csv", b"time,volts\n" + b"2020-01-01T00:00:00Z,1e-3\n" * 5000),
+        ("npy", array(5000, 80)),
+        ("npy", array(5000)),
+        ("json", [{"role": "user"}] * 30),
+        ("zip", archive(300)),
+        ("txt", b"a line\n" * 5000),
+        ("h5", b"\x89HDF\r\n\x1a\n"),
+    ],
+    ids=lambda it: it if isinstance(it, str) else "",
+)
+def test_a_few_recordings_or_documents_are_samples(folder, ending, contents):
+    write(folder, {f"{name}.{ending}": contents for name in "ab"})
+    assert indexed(folder) == (2, "")
+
+
 def test_no_kind_of_folder_marker_is_a_sample(up, monkeypatch):
     files = {"a/1.jpg": b"1", "b-2": b"", "b.jpg": b"2", "b/1.jpg": b"3", "c&d/1.jpg": b"4"}
     files |= {"e": b"a file too", "e/1.jpg": b"5", "empty": b""}
@@ -130,7 +186,7 @@ def test_no_kind_of_folder_marker_is_a_sample(up, monkeypatch):
     objects = {f"d/{key}": body for key, body in (files | markers | {"notes/a.txt": b"6"}).items()}
     with bucket(monkeypatch, objects, headers) as requests:
         assert received(up(2, "--exclude", "*.txt", corpus="s3://bucket/d"), decode=bytes) == files
-    asked = {key for method, key in requests if method == "HEAD"}
+    asked = {key for method, key in requests if method == "HEAD" and key.startswith("d/")}
     assert asked == {"d/b-2", "d/e", "d/empty", "d/s3fs", "d/azure"}
 
 

@@ -136,3 +136,23 @@ def test_no_window_cuts_across_the_last_axis_of_three(folder):
 def test_an_npy_of_one_sequence_takes_any_window(folder, shape):
     np.save(folder / "a.npy", tokens(2).reshape(shape))
     assert indexed(folder, *flags(2, 15))[0] == 4
+
+
+@pytest.mark.parametrize("writer", HEADERS)
+def test_a_header_gives_the_width(up, folder, writer):
+    header, width = HEADERS[writer]
+    write(folder, {"a.bin": header + tokens(width).tobytes()})
+    windows = received(up(1, *flags(width)[:-2], corpus=folder), decode=bytes)
+    assert windows == keyed("a.bin", map(bytes, tokens(width).reshape(4, 16)))
+
+
+def test_an_index_gives_the_width_of_its_own_file_only(up, folder):
+    write(folder, {"a.bin": tokens(4).tobytes(), "a.idx": megatron_index([64])})
+    no_width = flags(4)[:-2]
+    assert "the tokens are int32" in indexed(folder, *no_width)[1]
+    windows = received(up(1, *no_width, corpus=folder), decode=bytes)
+    assert windows == keyed("a.bin", map(bytes, tokens(4).reshape(4, 16)))
+    write(folder, {"b.bin": tokens(4).tobytes()})
+    assert_refused(["index", folder, *no_width], "b.bin", "give --token-bytes")
+    write(folder, {"b.bin": llmc_header(20240520, 1) + tokens(2).tobytes()})
+    assert_refused(["index", folder, *no_width], "b.bin", "uint16", "a.bin", "int32")

@@ -70,7 +70,7 @@ impl Doubt {
             DoubtKind::TokenWidth => CORRECT_TOKEN_BYTES,
             DoubtKind::Damaged => "replace it with a whole copy, or give --exclude its name",
             DoubtKind::ShortShard => {
-                "replace it with a whole copy, or name it in --train-on GLOB if the count is out of date"
+                "replace it with a whole copy, or name it in --train-on GLOB if it is whole"
             }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"

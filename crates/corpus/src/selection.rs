@@ -45,7 +45,8 @@ pub enum Format {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenWindow {
     pub tokens: NonZeroU32,
-    pub token_bytes: NonZeroU32,
+    /// `None` if the files are to say it.
+    pub token_bytes: Option<NonZeroU32>,
 }
 
 impl Selection {
@@ -72,7 +73,8 @@ impl Selection {
         flags.extend(self.train_on.iter().map(|glob| ("train-on", glob.clone())));
         flags.extend(self.columns.iter().map(|column| ("columns", column.clone())));
         if let Some(TokenWindow { tokens, token_bytes }) = self.window {
-            flags.extend([("window", tokens.to_string()), ("token-bytes", token_bytes.to_string())]);
+            flags.push(("window", tokens.to_string()));
+            flags.extend(token_bytes.map(|bytes| ("token-bytes", bytes.to_string())));
         }
         flags
     }
@@ -129,11 +131,5 @@ impl FromStr for Format {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let known = Self::ALL.into_iter().find(|format| format.name() == name);
         known.ok_or("use auto, files, tar, parquet, arrow, jsonl, mds or tokens")
-    }
-}
-
-impl TokenWindow {
-    pub(crate) fn bytes(self) -> u64 {
-        u64::from(self.tokens.get()) * u64::from(self.token_bytes.get())
     }
 }

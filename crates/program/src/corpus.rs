@@ -56,9 +56,9 @@ pub struct SelectionFlags {
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
     /// With --format tokens: how many tokens make a sample
-    #[arg(long, value_name = "TOKENS", requires = "token_bytes")]
+    #[arg(long, value_name = "TOKENS")]
     window: Option<NonZeroU32>,
-    /// With --format tokens: 2 for uint16, 4 for uint32 or int32
+    /// With --format tokens: 2 for uint16, 4 for uint32 or int32 [default: what the files say]
     #[arg(long, value_name = "BYTES", requires = "window")]
     token_bytes: Option<NonZeroU32>,
     /// Where senders unpack rows and compressed shards. A master that is given it stages as it indexes, for a
@@ -111,10 +111,7 @@ impl SelectionFlags {
             exclude: self.exclude.iter().cloned().collect(),
             validation: self.validation.iter().cloned().collect(),
             columns: self.columns.iter().cloned().collect(),
-            window: self
-                .window
-                .zip(self.token_bytes)
-                .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
+            window: self.window.map(|tokens| TokenWindow { tokens, token_bytes: self.token_bytes }),
             train_on: self.train_on.iter().cloned().collect(),
         };
         CorpusSpec {

@@ -3,8 +3,10 @@
 mod arrow_columns;
 mod arrow_ipc;
 mod arrow_rows;
+mod containers;
 mod encoding;
 mod error;
+mod exclusions;
 mod gzip;
 mod hive;
 mod input;
@@ -20,22 +22,31 @@ mod schema;
 mod signatures;
 mod sink;
 mod tar;
+mod tar_end;
 mod token_header;
 mod token_index;
 mod tokens;
 mod whole_file;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{
+    num::NonZeroU32,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
+pub use containers::Contents;
 pub use encoding::Encoding;
 pub use error::FormatError;
+pub use exclusions::{Excluded, Exclusions};
 pub use hive::Partitioning;
 pub use input::{Input, read_pieces};
 pub use mds_index::{ListedFile, MdsIndex};
 pub use parquet::summary as parquet_summary;
 pub use schema::{Conflict, Conversion, Conversions, RowSchema, SharedSchema, conversion_hash};
 pub use sink::{Extent, InPlace, OnSample, Sink};
-pub use token_index::TokenIndex;
+pub use tar_end::{TarEnd, UsualEnds};
+pub use token_header::TokenHeader;
+pub use token_index::{TokenIndex, TokenType};
+pub use tokens::no_width;
 
 use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};
 
@@ -47,6 +58,9 @@ pub struct Context<'a> {
     /// What `index.json` says of an MDS shard.
     pub listed: Option<&'a ListedFile>,
     pub conversions: &'a Conversions,
+    pub exclusions: &'a Exclusions,
+    /// What the corpus's token files say of their width. It stands in for `--token-bytes`.
+    pub token_bytes: Option<NonZeroU32>,
     pub encoding: Encoding,
     /// A manifest has the file's samples, and its hashes will judge them. No check that came later may refuse it.
     pub is_indexed: bool,
@@ -55,8 +69,8 @@ pub struct Context<'a> {
 impl Context<'_> {
     /// Of the part that comes from other files. Zero if there is none.
     pub fn hash(self, path: &[u8]) -> u64 {
-        match (self.listed, self.partitioning.values(path)) {
-            (None, values) if values.is_empty() => 0,
+        match (self.listed, self.partitioning.values(path), self.exclusions.get(path), self.token_bytes) {
+            (None, values, None, None) if values.is_empty() => 0,
             said => twox_hash::XxHash3_64::oneshot(&seal(&said, 0)),
         }
     }
@@ -69,6 +83,7 @@ pub struct Found {
     pub schema: Option<RowSchema>,
     /// How many entries of a shard are no data.
     pub left_out: u64,
+    pub end: TarEnd,
 }
 
 /// Writes all the samples of a file to `sink`.
@@ -82,9 +97,13 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::Arrow => found.schema = arrow_ipc::divide(input, context, sink)?,
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => found.schema = jsonl::divide(input.decompressed()?, columns, sink)?,
-            FileKind::Tar => found.left_out = tar::divide(input.reader(), context, sink)?,
-            FileKind::CompressedTar => found.left_out = tar::divide(input.decompressed()?, context, sink)?,
-            FileKind::Tokens => tokens::divide(input, window.expect("it was checked"), sink)?,
+            FileKind::Tar => found = tar::divide(input.reader(), context, sink)?,
+            FileKind::CompressedTar => found = tar::divide(input.decompressed()?, context, sink)?,
+            FileKind::Tokens => {
+                let window = window.expect("it was checked");
+                let width = window.token_bytes.or(context.token_bytes);
+                tokens::divide(input, window.tokens, width.ok_or_else(tokens::no_width)?, sink)?
+            }
             FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
         Ok(found)

@@ -8,7 +8,13 @@ use std::io::BufRead;
 use rustc_hash::FxHashSet;
 use tar::{EntryType, Header, PaxExtensions};
 
-use super::{Context, Encoding, error::FormatError, input::read_pieces, sink::Sink};
+use super::{
+    Context, Encoding, Found,
+    error::FormatError,
+    input::read_pieces,
+    sink::Sink,
+    tar_end::{EndWatch, Padding},
+};
 use crate::{
     error::REPLACE_OR_REPACK,
     file_kind::file_name,
@@ -32,12 +38,11 @@ const PAGE_BYTES: u64 = 4096;
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
                       --hard-dereference`, or make each tar one sample with --format files";
 
-/// Returns how many entries are no data.
-pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<u64, FormatError> {
+pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
     let Context { encoding, is_indexed, .. } = context;
     let mut shard = Shard { reader, is_indexed, position: 0, archive_start: 0, zeros: 0, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
-    let (mut fields, mut left_out) = (FxHashSet::default(), 0);
+    let (mut fields, mut left_out, mut watch) = (FxHashSet::default(), 0, EndWatch::default());
     while let Some(member) = shard.next_file()? {
         if encoding > Encoding::V1 && is_junk(&member.name) {
             left_out += 1;
@@ -72,10 +77,14 @@ pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Re
             sink.write(&sample.junk)?;
         }
         sink.write(&member.headers)?;
+        let contents_end = shard.position.saturating_add(member.bytes);
         shard.read_blocks(member.bytes, |piece| sink.write(piece))?;
+        let zeros = contents_end.saturating_sub(shard.last_nonzero + 1);
+        watch.entry(&member.name[stem.len()..], current.is_none(), member.bytes, zeros);
         let start = current.map_or(member.offset, |sample| sample.start);
         current = Some(Sample { stem: stem.into(), start, end: shard.position, junk: Vec::new() });
     }
+    let end = watch.finish(shard.end_padding()?, shard.zeros > END_MARKER_BYTES);
     match current {
         Some(last) => sink.end_sample(SampleName::Stem(last.stem), last.start)?,
         None if left_out > 0 => {
@@ -84,7 +93,7 @@ pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Re
         }
         None => {}
     }
-    Ok(left_out)
+    Ok(Found { left_out, end, schema: None })
 }
 
 /// The entries with one stem that have been read so far.
@@ -113,7 +122,7 @@ fn is_junk(path: &[u8]) -> bool {
 }
 
 /// The path up to the first dot of the file's name, as in WebDataset. A leading dot is part of the stem.
-fn stem(path: &[u8]) -> &[u8] {
+pub fn stem(path: &[u8]) -> &[u8] {
     let name = path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1);
     let letters = name + path[name..].iter().take_while(|&&byte| byte == b'.').count();
     path[letters..].iter().position(|&byte| byte == b'.').map_or(path, |dot| &path[..letters + dot])
@@ -157,11 +166,30 @@ impl<R: BufRead> Shard<R> {
                 return Ok(Some(member));
             }
         }
-        if self.zeros >= END_MARKER_BYTES + RECORD_BYTES {
-            let rare = if self.looks_cut() { &[][..] } else { &RARE_FACTORS };
-            self.end_archive(self.position, USUAL_FACTORS.iter().chain(rare).map(|it| it * BLOCK_BYTES))?;
-        }
         Ok(None)
+    }
+
+    /// Judges the zeros that end the shard, and refuses more than any usual record has.
+    fn end_padding(&self) -> Result<Padding, FormatError> {
+        let rare = if self.looks_cut() { &[][..] } else { &RARE_FACTORS };
+        let long_records = USUAL_FACTORS.iter().chain(rare).map(|it| it * BLOCK_BYTES);
+        if self.zeros >= END_MARKER_BYTES + RECORD_BYTES {
+            self.check_zeros(self.position, long_records)?;
+        }
+        let mut factors = (1..RECORD_BYTES / BLOCK_BYTES).chain(USUAL_FACTORS).chain(RARE_FACTORS);
+        Ok(match self.zeros {
+            _ if self.ends_in_a_record(self.position, RECORD_BYTES) => Padding::Default,
+            ..=END_MARKER_BYTES => Padding::Absent,
+            _ if factors.any(|it| self.ends_in_a_record(self.position, it * BLOCK_BYTES)) => {
+                Padding::OtherRecord
+            }
+            _ => Padding::Unexplained,
+        })
+    }
+
+    fn ends_in_a_record(&self, end: u64, record_bytes: u64) -> bool {
+        (end - self.archive_start).is_multiple_of(record_bytes)
+            && (END_MARKER_BYTES..END_MARKER_BYTES + record_bytes).contains(&self.zeros)
     }
 
     /// Whether the zeros that end the shard start inside an entry, or where a page starts in a shard of default records.
@@ -173,16 +201,11 @@ impl<R: BufRead> Shard<R> {
 
     /// Refuses the zeros before `end` unless they end a tar file with records of one of these lengths. A download that
     /// reserved its room and stopped leaves others.
-    fn end_archive(&mut self, end: u64, records: impl IntoIterator<Item = u64>) -> Result<(), FormatError> {
-        let (zeros, length) = (self.zeros, end - self.archive_start);
-        (self.zeros, self.archive_start) = (0, end);
-        let ends_in = |record: u64| {
-            length.is_multiple_of(record) && (END_MARKER_BYTES..END_MARKER_BYTES + record).contains(&zeros)
-        };
-        if self.is_indexed || records.into_iter().any(ends_in) {
+    fn check_zeros(&self, end: u64, records: impl IntoIterator<Item = u64>) -> Result<(), FormatError> {
+        if self.is_indexed || records.into_iter().any(|record| self.ends_in_a_record(end, record)) {
             return Ok(());
         }
-        let start = end - zeros;
+        let (zeros, start) = (self.zeros, end - self.zeros);
         Err(FormatError::refused(
             format!("is damaged: from byte {start} it has {zeros} bytes of zeros in place of entries"),
             REPLACE_OR_REPACK,
@@ -200,7 +223,8 @@ impl<R: BufRead> Shard<R> {
                 return Ok(None);
             }
             if self.zeros > 0 {
-                self.end_archive(offset, [BLOCK_BYTES, RECORD_BYTES])?;
+                self.check_zeros(offset, [BLOCK_BYTES, RECORD_BYTES])?;
+                (self.zeros, self.archive_start) = (0, offset);
             }
             let header = Header::from_byte_slice(&headers[start..]).clone();
             let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));

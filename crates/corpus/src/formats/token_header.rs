@@ -12,7 +12,7 @@ use super::{
     token_index::TokenType,
 };
 
-const NPY_MAGIC: &[u8] = b"\x93NUMPY";
+pub const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 const LITGPT_MAGIC: &[u8] = b"LITPKDS\x01\0\0\0\0\0\0\0";
 const LITGPT_HEADER_BYTES: u64 = 24;
 const LLMC_HEADER_BYTES: u64 = 1024;
@@ -99,9 +99,7 @@ impl TokenHeader {
         };
         let text = String::from_utf8_lossy(&read_vec(&mut rest, text_bytes)?).replace(' ', "");
         let between = |open: &str, close: char| Some(text.split_once(open)?.1.split_once(close)?.0);
-        let shape: Option<Vec<u64>> = between("'shape':(", ')')
-            .and_then(|it| it.split_terminator(',').map(|it| it.parse().ok()).collect());
-        let (Some(dtype), Some(mut shape)) = (between("'descr':'", '\''), shape) else {
+        let (Some(dtype), Some(mut shape)) = (between("'descr':'", '\''), npy_shape(&text)) else {
             return Err(FormatError::damaged("its .npy header gives no type or no shape"));
         };
         let Some(token_type) = TokenType::of_numpy(dtype).filter(|_| text.contains("'fortran_order':False"))
@@ -118,4 +116,10 @@ impl TokenHeader {
             row_tokens: (1..shape.len()).rev().map(tokens_from).collect(),
         })
     }
+}
+
+/// From the text of an `.npy` header, without its spaces.
+pub fn npy_shape(text: &str) -> Option<Vec<u64>> {
+    let (lengths, _) = text.split_once("'shape':(")?.1.split_once(')')?;
+    lengths.split_terminator(',').map(|length| length.parse().ok()).collect()
 }

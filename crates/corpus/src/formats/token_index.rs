@@ -7,6 +7,8 @@
 //! datatrove:  "tokenizer|bytes of a token", and the number of tokens, a line each
 //! ```
 
+use std::{fmt, num::NonZeroU32};
+
 use super::{error::FormatError, input::Input};
 
 pub const INDEX_MAGIC: &[u8] = b"MMIDIDX\0\0";
@@ -50,15 +52,28 @@ impl TokenType {
         Some(Self { family, bytes: bytes.parse::<u8>().ok()?.into() })
     }
 
+    /// `None` for a type that no tokens have.
+    pub fn width(self) -> Option<NonZeroU32> {
+        NonZeroU32::new(self.bytes as u32)
+    }
+
     /// What is wrong with `--token-bytes` for a file of this type, if anything is.
     pub fn contradiction(self, token_bytes: u64) -> Option<String> {
         match self {
             Self { family: "float", .. } => Some("holds floating-point numbers, and no tokens".into()),
             Self { bytes, .. } if bytes == token_bytes => None,
             Self { family, bytes } => Some(format!(
-                "holds {family}{} (<{family:.1}{bytes}) and needs --token-bytes {bytes}, not {token_bytes}",
-                8 * bytes
+                "holds {self} (<{family:.1}{bytes}) and needs --token-bytes {bytes}, not {token_bytes}"
             )),
+        }
+    }
+}
+
+impl fmt::Display for TokenType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.width() {
+            Some(bytes) => write!(f, "{}{}", self.family, 8 * bytes.get()),
+            None => f.write_str("floating-point numbers"),
         }
     }
 }

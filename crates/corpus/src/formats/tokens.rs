@@ -1,6 +1,6 @@
 //! A flat array of tokens, with or without a header, cut into windows that do not overlap.
 
-use std::{cmp::Ordering, io::BufRead};
+use std::{cmp::Ordering, io::BufRead, num::NonZeroU32};
 
 use super::{
     error::FormatError,
@@ -11,7 +11,6 @@ use super::{
     token_index::{INDEX_MAGIC, OLDER_INDEX_MAGIC},
 };
 use crate::{
-    TokenWindow,
     error::CORRECT_TOKEN_BYTES,
     file_kind::{FileKind, split_compression},
     key::SampleName,
@@ -34,12 +33,18 @@ const CONTAINERS: [&[u8]; 11] = [
 ];
 
 /// Tokens after the last whole window are left out.
-pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<(), FormatError> {
-    let (mut reader, token_bytes) = (input.reader(), u64::from(window.token_bytes.get()));
+pub fn divide(
+    input: Input,
+    window: NonZeroU32,
+    width: NonZeroU32,
+    sink: &mut dyn Sink,
+) -> Result<(), FormatError> {
+    let (mut reader, token_bytes) = (input.reader(), u64::from(width.get()));
+    let (tokens, window_bytes) = (u64::from(window.get()), u64::from(window.get()) * token_bytes);
     let first = reader.fill_buf()?;
     refuse_other_formats(&input.file.path, first, input.size())?;
     let start = match TokenHeader::parse(first, input.size())? {
-        Some(header) => check_header(&header, input.size(), window).map(|()| header.bytes)?,
+        Some(header) => check_header(&header, input.size(), tokens, token_bytes).map(|()| header.bytes)?,
         None => 0,
     };
     read_pieces(&mut reader, start, |_| Ok(()))?;
@@ -49,11 +54,18 @@ pub fn divide(input: Input, window: TokenWindow, sink: &mut dyn Sink) -> Result<
             format!("is truncated, or its {bytes} bytes are not tokens of {token_bytes} bytes each");
         return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
     }
-    for number in 0..bytes / window.bytes() {
-        read_pieces(&mut reader, window.bytes(), |piece| sink.write(piece))?;
-        sink.end_sample(SampleName::Row(number), start + number * window.bytes())?;
+    for number in 0..bytes / window_bytes {
+        read_pieces(&mut reader, window_bytes, |piece| sink.write(piece))?;
+        sink.end_sample(SampleName::Row(number), start + number * window_bytes)?;
     }
     Ok(())
+}
+
+pub fn no_width() -> FormatError {
+    FormatError::refused(
+        "does not say how wide its tokens are",
+        "give --token-bytes: 2 for uint16, 4 for uint32 or int32",
+    )
 }
 
 fn refuse_other_formats(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), FormatError> {
@@ -82,8 +94,12 @@ fn refuse_other_formats(path: &[u8], start: &[u8], file_bytes: u64) -> Result<()
     Ok(())
 }
 
-fn check_header(header: &TokenHeader, file_bytes: u64, window: TokenWindow) -> Result<(), FormatError> {
-    let token_bytes = u64::from(window.token_bytes.get());
+fn check_header(
+    header: &TokenHeader,
+    file_bytes: u64,
+    tokens: u64,
+    token_bytes: u64,
+) -> Result<(), FormatError> {
     if let Some(problem) = header.token_type.contradiction(token_bytes) {
         return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
     }
@@ -98,13 +114,12 @@ fn check_header(header: &TokenHeader, file_bytes: u64, window: TokenWindow) -> R
         Ordering::Equal => {}
     }
     // A window may take whole sequences, but only from one item of the first axis.
-    let tokens = u64::from(window.tokens.get());
     let fits = |row: &u64| {
         row.is_multiple_of(tokens) || (tokens.is_multiple_of(*row) && Some(row) != header.row_tokens.last())
     };
     match header.row_tokens.iter().find(|row| !fits(row)) {
         Some(row) => Err(FormatError::refused(
-            format!("holds sequences of {row} tokens, and --window {} would cut across them", window.tokens),
+            format!("holds sequences of {row} tokens, and --window {tokens} would cut across them"),
             "give --window their length, or save the array flat if windows may span sequences",
         )),
         None => Ok(()),

@@ -35,6 +35,13 @@ static CONTAINER_SHARD: LazyLock<Regex> = LazyLock::new(|| {
 static ANY_SHARD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?-u)(^|[-_.])((train|training|shard)[-_.]\d+|00000)[-_]of[-_]\d{3,}(\.|$)").unwrap()
 });
+/// How Spark and Hadoop name a task's rows, and CIFAR its batches.
+static TASK_OUTPUT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(
+        r"(?-u)^(part-([mr]-\d{5}|\d{5}(-tid-\d+)?-[0-9a-f]{8}-[0-9a-f]{4}-.*)(\.|$)|data_batch_\d(\.bin)?$)",
+    )
+    .unwrap()
+});
 
 pub fn divide(input: Input, format: Format, sink: &mut dyn Sink) -> Result<(), FormatError> {
     let (mut reader, mut lines, mut end) = (input.reader(), JsonLines::No, Vec::new());
@@ -66,8 +73,11 @@ fn refuse_collection(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), F
         return Err(is_not_read(name));
     }
     // Files such as `.nemo` and `.cbt` are tars too, and are one sample each.
-    if is_tar(start) && extension(path).iter().all(u8::is_ascii_digit) {
+    if is_tar(start) && (has_no_telling_ending(path) || has_webdataset_samples(start)) {
         return Err(FormatError::refused("looks like a tar shard, but is not named .tar", OR_ELSE));
+    }
+    if start.starts_with(b"SQLite format 3\0") && has_no_telling_ending(path) {
+        return Err(is_not_read("SQLite"));
     }
     let is_token_index = [INDEX_MAGIC, OLDER_INDEX_MAGIC].iter().any(|magic| start.starts_with(magic));
     if is_token_index || matches!(TokenHeader::of_trainer(start, file_bytes), Ok(Some(_))) {
@@ -86,6 +96,7 @@ fn refuse_collection(path: &[u8], start: &[u8], file_bytes: u64) -> Result<(), F
 fn refuse_shard_by_name(path: &[u8]) -> Result<(), FormatError> {
     let (name, (unpacked, compression)) = (file_name(path), split_compression(path));
     let is_shard = match extension(unpacked) {
+        b"" | b"bin" | b"csv" | b"tsv" | b"txt" if TASK_OUTPUT.is_match(name) => true,
         _ if is_container(path) => CONTAINER_SHARD.is_match(name) || ANY_SHARD.is_match(name),
         b"" | b"bin" | b"json" | b"txt" => ANY_SHARD.is_match(name),
         // As in `news.en-00001-of-00100`, whose dot starts no ending.
@@ -112,6 +123,12 @@ fn refuse_compressed_collection(mut unpacked: impl Read) -> Result<(), FormatErr
             OR_ELSE,
         ));
     }
+    if start.starts_with(b"PAR1\x15") || start.starts_with(b"ARROW1\0\0") {
+        return Err(FormatError::refused(
+            "is a compressed file of Parquet or Arrow rows",
+            "unpack it, or leave it out with --exclude",
+        ));
+    }
     let mut lines = JsonLines::at(&start);
     if lines != JsonLines::No {
         _ = unpacked.take(MAX_FIRST_LINE_BYTES).read_to_end(&mut start);
@@ -121,6 +138,27 @@ fn refuse_compressed_collection(mut unpacked: impl Read) -> Result<(), FormatErr
 
 fn is_tar(start: &[u8]) -> bool {
     matches!(start.get(257..265), Some(b"ustar\x0000" | b"ustar  \0"))
+}
+
+/// Whether the name leaves open what the file is. A `.nemo` is one model in a tar file, and a `.gpkg` one map in SQLite.
+fn has_no_telling_ending(path: &[u8]) -> bool {
+    let ending = extension(path);
+    ending.iter().all(u8::is_ascii_digit) || matches!(ending, b"shard" | b"wds")
+}
+
+/// Whether a tar file starts with two samples that have the same two or more fields.
+fn has_webdataset_samples(start: &[u8]) -> bool {
+    let (mut archive, mut samples) = (tar::Archive::new(start), Vec::<(Vec<u8>, Vec<Vec<u8>>)>::new());
+    for entry in archive.entries().into_iter().flatten().map_while(Result::ok) {
+        let path = entry.path_bytes();
+        let (stem, field) = path.split_at(super::tar::stem(&path).len());
+        match samples.last_mut() {
+            _ if field.is_empty() => {}
+            Some((last, fields)) if last == stem => fields.push(field.into()),
+            _ => samples.push((stem.into(), vec![field.into()])),
+        }
+    }
+    matches!(&samples[..], [(_, first), (_, second), ..] if first.len() > 1 && first == second)
 }
 
 fn is_arrow_stream(start: &[u8]) -> bool {

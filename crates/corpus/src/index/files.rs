@@ -11,13 +11,13 @@ use super::{
     ranking::Ranking,
     schemas::{self, SchemaCheck},
     validation,
-    vetting::{Vetted, Vetting},
+    vetting::{Vetted, Vetting, find_cut},
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest, Selection,
     file_kind::FileKind,
     filter::Filter,
-    formats::{Context, Conversions, Encoding, Input, Partitioning, conversion_hash},
+    formats::{Context, Conversions, Encoding, Excluded, Input, Partitioning, conversion_hash},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
@@ -85,8 +85,8 @@ fn index_after(
         is_decided: &is_decided,
         meter,
     };
-    let Vetted { doubt, notice, counts } = vetting.run()?;
-    findings.notices.extend(notice);
+    let Vetted { doubt, notices, exclusions, token_bytes, counts } = vetting.run()?;
+    findings.notices.extend(notices);
     findings.doubt = doubt;
     // A glob may name a shard that is missing.
     unmatched.retain(|glob| exclude.unmatched().any(|it| it == glob));
@@ -117,6 +117,8 @@ fn index_after(
     let unconverted = Conversions::new();
     let context = |file: &File| Context {
         conversions: &unconverted,
+        exclusions: &exclusions,
+        token_bytes,
         selection,
         partitioning: &partitioning,
         listed: listed.get(&file.path),
@@ -178,7 +180,10 @@ fn index_after(
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
     // The flag that allows missing shards must hide no other doubt.
-    findings.doubt = counts.find_short(source, &indexed).or(findings.doubt);
+    findings.doubt = counts
+        .find_short(source, &indexed, &exclusions)
+        .or_else(|| find_cut(source, &indexed, is_decided))
+        .or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
@@ -192,6 +197,17 @@ fn index_after(
             "leaving out {entries} entries of {shards}: they are hidden, have no extension, or lie in a __folder__"
         ));
     }
+    let whole = indexed.iter().filter(|it| exclusions.get(&it.file.path) == Some(&Excluded::All));
+    if let Some(shards) = names(whole.map(|it| &it.file)) {
+        findings.notices.push(format!("leaving out {shards}: Energon's list excludes it"));
+    }
+    if let Some(shards) = names(indexed.iter().filter(|it| it.note.excluded > 0).map(|it| &it.file)) {
+        let samples: u64 = indexed.iter().map(|it| it.note.excluded).sum();
+        findings
+            .notices
+            .push(format!("leaving out {samples} samples of {shards}: Energon's list excludes them"));
+    }
+    (findings.exclusions, findings.token_bytes) = (exclusions.clone(), token_bytes);
     // No later listing may pass for this one, if a file was left out, or not read as it was listed.
     let is_in_question =
         !options.left_out.is_empty() || indexed.iter().any(|it| it.file.stamp.version.is_empty());

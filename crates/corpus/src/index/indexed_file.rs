@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Change, CorpusError, Manifest,
     file_kind::FileKind,
-    formats::{self, Context, Extent, InPlace, Input, OnSample, RowSchema, conversion_hash},
+    formats::{self, Context, Excluded, Extent, InPlace, Input, OnSample, RowSchema, conversion_hash},
     key::{self, SampleName},
     manifest::{Entry, FileNote, Files, Place, StagedCopy, Tally},
     progress::ProgressMeter,
@@ -70,14 +70,21 @@ impl IndexedFile {
         on_sample: OnSample,
     ) -> Result<Self, CorpusError> {
         let (file, mut samples, mut bad_key) = (input.file.clone(), Tally::default(), None);
+        let (exclusion, mut excluded) = (context.exclusions.get(&file.path), 0);
         let mut on_sample = |sample: Extent| {
+            if exclusion.is_some_and(|it| it.has(&sample.name)) {
+                excluded += 1;
+                return Ok(());
+            }
             if bad_key.is_none() {
                 bad_key = Some(sample.name.key(&file.path)).filter(|key| !key::is_contained(key));
             }
             samples.add(&sample);
             on_sample(sample)
         };
-        let (copy, found) = if FileKind::of(&file.path, context.selection.format).is_staged() {
+        let (copy, found) = if exclusion == Some(&Excluded::All) {
+            Default::default()
+        } else if FileKind::of(&file.path, context.selection.format).is_staged() {
             let staged = stage_file(input, context, staging, |_| true, &mut on_sample)?;
             (Some(staged.copy), staged.found)
         } else {
@@ -89,6 +96,8 @@ impl IndexedFile {
         }
         let note = FileNote {
             left_out: found.left_out,
+            end: found.end,
+            excluded,
             context: context.hash(&file.path),
             conversion: conversion_hash(context.conversions, &file.path),
             ..FileNote::default()

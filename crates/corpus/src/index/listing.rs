@@ -84,12 +84,6 @@ impl<'a> Sieve<'a> {
             && !self.is_token_index(path)
     }
 
-    /// Lists outside the corpus are looked for only if it has such a file.
-    fn may_be_listed_outside(&self, file: &File) -> bool {
-        let kind = FileKind::of(&file.path, self.selection.format);
-        (kind.has_rows() || kind.is_shard()) && self.is_data(file)
-    }
-
     /// `.ds.index` is where datatrove notes the ends of documents.
     fn is_token_index(&self, path: &[u8]) -> bool {
         self.selection.format == Format::Tokens
@@ -202,22 +196,17 @@ pub fn is_unchanged(
 ) -> Result<bool, CorpusError> {
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
-    let (is_in_question, looks_outside) = (AtomicBool::new(false), AtomicBool::new(false));
+    let is_in_question = AtomicBool::new(false);
     sieve.list(source, meter, &|file| {
         let fingerprint = sieve.fingerprint(&file);
         if fingerprint != 0 && file.stamp.version.is_empty() {
             is_in_question.store(true, Relaxed);
         }
-        if sieve.may_be_listed_outside(&file) {
-            looks_outside.store(true, Relaxed);
-        }
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
     })?;
-    let mut sum = sum.into_inner().unwrap();
-    if looks_outside.into_inner() {
-        sum = sum.wrapping_add(OuterLists::find(source, &indexed.selection)?.fingerprint());
-    }
+    let outer_lists = OuterLists::find(source, &indexed.selection)?;
+    let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
     Ok(!is_in_question.into_inner() && sum == indexed.fingerprint)
 }
 
@@ -248,9 +237,7 @@ impl Listing {
         let log_above = sieve.refuse_table_above(source)?;
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
-        let looks_outside = files.par_iter().any(|file| sieve.may_be_listed_outside(file));
-        let outer_lists =
-            looks_outside.then(|| OuterLists::find(source, selection)).transpose()?.unwrap_or_default();
+        let outer_lists = OuterLists::find(source, selection)?;
         let fingerprint = fingerprint.wrapping_add(outer_lists.fingerprint());
         let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
@@ -359,7 +346,7 @@ fn refuse_lone_sample(source: &dyn Source, files: &[File], format: Format) -> Re
     Err(CorpusError::unusable(
         source.name(&file.path),
         "would be the corpus's only sample",
-        "give --format tokens --window N --token-bytes B for tokens, --format jsonl for JSONL, or --format files if it is one",
+        "give --format tokens --window N for tokens, --format jsonl for JSONL, or --format files if it is one",
     ))
 }
 

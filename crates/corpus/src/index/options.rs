@@ -39,9 +39,7 @@ impl IndexOptions {
                 "is generated, and has no files to select from",
                 "drop --format, --exclude and --columns, and any --validation",
             ),
-            (_, Format::Tokens, None) => {
-                ("is to be cut into windows of tokens", "give --window and --token-bytes")
-            }
+            (_, Format::Tokens, None) => ("is to be cut into windows of tokens", "give --window"),
             (_, _, Some(_)) if format != Format::Tokens => {
                 ("has a --window only if it holds tokens", "give --format tokens")
             }

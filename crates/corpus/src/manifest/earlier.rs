@@ -85,7 +85,9 @@ fn files(stored: StoredFiles, additions: Additions, encoding: Encoding) -> Files
         exclude: stored.exclude,
         validation: stored.validation,
         columns: stored.columns,
-        window: stored.window.map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes }),
+        window: stored
+            .window
+            .map(|(tokens, token_bytes)| TokenWindow { tokens, token_bytes: Some(token_bytes) }),
         train_on: additions.train_on,
     };
     let note = |StoredNote { path, left_out, context }| {
@@ -97,7 +99,7 @@ fn files(stored: StoredFiles, additions: Additions, encoding: Encoding) -> Files
         is_relabelled: additions.is_relabelled,
         notices: additions.notices,
         notes: additions.notes.into_iter().map(note).collect(),
-        doubt: None,
+        ..Findings::default()
     };
     Files {
         selection,

@@ -8,6 +8,8 @@
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 //! Earlier versions differ only in the summary, which [`earlier`] converts.
 
+use std::num::NonZeroU32;
+
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ use super::{earlier, parts::Mixed, tally::Tally};
 use crate::{
     Selection, Synthetic,
     doubt::Doubt,
-    formats::{Context, Conversions, Encoding, Partitioning, RowSchema},
+    formats::{Context, Conversions, Encoding, Exclusions, Partitioning, RowSchema, TarEnd},
     key::{self, SampleName},
     seal::{seal, unseal},
     source::{File, Stamp},
@@ -89,6 +91,9 @@ pub struct Findings {
     pub notes: Vec<(Vec<u8>, FileNote)>,
     /// One that was waived.
     pub doubt: Option<Doubt>,
+    pub exclusions: Exclusions,
+    /// As in [`Context`].
+    pub token_bytes: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -101,6 +106,9 @@ pub struct FileNote {
     pub conversion: u64,
     /// Its place in [`Files::schemas`].
     pub schema: usize,
+    pub end: TarEnd,
+    /// How many of its samples the corpus's own list excludes.
+    pub excluded: u64,
 }
 
 impl Summary {
@@ -141,6 +149,8 @@ impl Files {
             listed: None,
             encoding: self.encoding,
             conversions: &self.conversions,
+            exclusions: &self.findings.exclusions,
+            token_bytes: self.findings.token_bytes.or(self.selection.window.and_then(|it| it.token_bytes)),
             is_indexed: true,
         }
     }

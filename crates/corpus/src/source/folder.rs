@@ -184,14 +184,14 @@ impl Source for Folder {
         }))
     }
 
-    fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)> {
-        let own = Path::new(".").join(&self.root).canonicalize().ok()?;
-        let root = own.ancestors().nth(levels)?;
-        let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
-        Some((
-            Box::new(Self { location: Location::Folder(root.into()), root: root.into(), only: None }),
-            way_down,
-        ))
+    fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {
+        let Ok(own) = Path::new(".").join(&self.root).canonicalize() else { return Vec::new() };
+        let with_source = |root: &Path| {
+            let folder = Self { location: Location::Folder(root.into()), root: root.into(), only: None };
+            let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
+            Some((Box::new(folder) as Box<dyn Source>, way_down))
+        };
+        own.ancestors().filter_map(with_source).collect()
     }
 
     fn is_a_whole_folder(&self) -> bool {
@@ -201,9 +201,9 @@ impl Source for Folder {
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
         let full_path = self.full_path(path);
         let file = match fs::metadata(&full_path).map_err(|cause| CorpusError::reading(&full_path, cause)) {
-            Ok(metadata) => File { path: path.into(), stamp: stamp(&metadata) },
+            Ok(metadata) if metadata.is_file() => File { path: path.into(), stamp: stamp(&metadata) },
             Err(error) if error.is_transient() => return Err(error),
-            Err(_) => return Ok(None),
+            _ => return Ok(None),
         };
         let source =
             Self { location: self.location.clone(), root: self.root.clone(), only: Some(path.into()) };

@@ -57,9 +57,9 @@ pub trait Source: Send + Sync {
     /// The log and the name of a table that the corpus lies inside, as far as this user may look.
     fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError>;
 
-    /// The folder so many levels above the one to which paths are relative, if there is one to look into. Also the way back down,
-    /// which is empty or ends in a slash.
-    fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)>;
+    /// The folder to which paths are relative, and all that hold it. With each comes the way back down, which is empty
+    /// or ends in a slash.
+    fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)>;
 
     /// False if the corpus names its files, so that a listing gives none beside them.
     fn is_a_whole_folder(&self) -> bool;

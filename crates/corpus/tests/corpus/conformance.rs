@@ -273,7 +273,7 @@ fn tokens_come_back_in_windows(corpus: Fixture) {
     let tokens = noise(1, 50);
     corpus.put("0.bin", &tokens);
     corpus.put("1.bin", "ab");
-    let window = Some(TokenWindow { tokens: 10.try_into().unwrap(), token_bytes: 2.try_into().unwrap() });
+    let window = Some(TokenWindow { tokens: 10.try_into().unwrap(), token_bytes: 2.try_into().ok() });
     let options = selecting(Selection { format: Format::Tokens, window, ..Selection::default() });
     let samples = read_all(&corpus.location, &corpus.index_with(&options).0.unwrap());
     assert_eq!(

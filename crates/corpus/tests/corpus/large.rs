@@ -18,7 +18,7 @@ fn with_shards(test: impl FnOnce(Fixture, IndexOptions, Manifest)) {
     in_folder(|corpus| {
         (0..SHARDS).for_each(|shard| corpus.put(format!("{shard}.bin"), noise(shard, SHARD_BYTES)));
         let two = 2.try_into().unwrap();
-        let window = Some(TokenWindow { tokens: two, token_bytes: two });
+        let window = Some(TokenWindow { tokens: two, token_bytes: Some(two) });
         let options = selecting(Selection { format: Format::Tokens, window, ..Selection::default() });
         let manifest = corpus.index_with(&options).0.unwrap();
         test(corpus, options, manifest);

@@ -1,13 +1,17 @@
 //! Reads the lists of files that Energon, wids, timm, open_clip, LitData, Dask and Spark keep beside their shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{formats::parquet_summary, index::held_out};
+use crate::{
+    file_kind::FileKind,
+    formats::{Excluded, parquet_summary},
+    index::held_out,
+};
 
 /// The most names that the braces of one list may stand for.
 const MAX_NAMES: usize = 10_000_000;
@@ -22,6 +26,8 @@ pub enum Role {
     HeldOut(String),
     /// The list's own reader would not give all of it. The text says why, and the list's name follows it.
     LeftOut(String),
+    /// The list excludes all of it by name, so it is left out.
+    Excluded,
 }
 
 impl Role {
@@ -44,6 +50,8 @@ pub struct FileList {
     pub required: Vec<String>,
     /// How many samples it says that tar shards have. Other shards count their own.
     pub counts: Vec<(String, u64)>,
+    /// What its own reader passes over.
+    pub exclusions: BTreeMap<String, Excluded>,
 }
 
 /// A file's name, and its contents.
@@ -51,7 +59,7 @@ pub type Document = (String, Vec<u8>);
 
 impl FileList {
     pub fn of_roles(role: impl Fn(&str) -> Option<Role> + Send + 'static) -> Self {
-        Self { role: Box::new(role), required: Vec::new(), counts: Vec::new() }
+        Self { role: Box::new(role), required: Vec::new(), counts: Vec::new(), exclusions: BTreeMap::new() }
     }
 
     /// If a name repeats, its last role counts.
@@ -85,16 +93,29 @@ impl FileList {
         }
         names.sort_by_key(|(_, role)| *role == Role::Training);
         let shards: FxHashSet<_> = names.iter().map(|(name, _)| name.clone()).collect();
+        let mut exclusions = BTreeMap::new();
         for name in expand(exclude.unwrap_or_default(), &mut room)? {
             let mut cuts = name.match_indices('/').map(|(slash, _)| (&name[..slash], &name[slash + 1..]));
-            names.push(match cuts.find(|(shard, _)| shards.contains(*shard)) {
-                Some((shard, key)) => {
-                    (shard.into(), Role::LeftOut(format!("has the sample {key:?}, which is excluded by")))
+            match cuts.find(|(shard, _)| shards.contains(*shard)) {
+                Some((shard, key)) if FileKind::by_name(shard.as_bytes()).is_shard() => {
+                    let shard = exclusions.entry(shard.into()).or_insert(Excluded::Stems(BTreeSet::new()));
+                    if let Excluded::Stems(stems) = shard {
+                        stems.insert(key.trim_start_matches("./").into());
+                    }
                 }
-                None => (name, Role::LeftOut("is excluded by".into())),
-            });
+                // A row has no name of its own, and Energon need not count rows as they are counted here.
+                Some((shard, key)) => {
+                    let reason = format!("has the sample {key:?}, which is excluded by");
+                    names.push((shard.into(), Role::LeftOut(reason)));
+                }
+                None => {
+                    names.push((name.clone(), Role::Excluded));
+                    exclusions.insert(name, Excluded::All);
+                }
+            }
         }
-        Some(Self::of_names(names))
+        let exclusions = exclusions.into_iter().map(|(name, it)| (name.trim_start_matches("./").into(), it));
+        Some(Self { exclusions: exclusions.collect(), ..Self::of_names(names) })
     }
 
     /// `.nv-meta/.info.json`, or the same as YAML. It gives no shard a role.

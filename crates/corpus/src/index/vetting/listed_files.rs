@@ -17,7 +17,7 @@ use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, Sidecar, file_name},
-    formats::Input,
+    formats::{Excluded, Exclusions, Input},
     index::{listing::names, records::under},
     parallel::on_threads,
     source::{File, Source},
@@ -33,6 +33,7 @@ pub struct Applied<'a> {
     shards: Vec<(&'a File, Option<Role>)>,
     required: Vec<String>,
     counts: Vec<(String, u64)>,
+    exclusions: Exclusions,
 }
 
 /// Reads the lists that have a say, sorted by path.
@@ -67,9 +68,9 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
 fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Applied<'a>>, CorpusError> {
     let applied = apply(corpus, &*list.source, list.kind, b"", &list.way_down, vec![&list.file])?;
     // It is never taken for damaged: some web servers answer any path with a page of their own.
-    Ok(applied.map(|Applied { record, mut shards, .. }| {
+    Ok(applied.map(|Applied { record, mut shards, exclusions, .. }| {
         shards.retain(|(_, role)| role.as_ref().is_some_and(|role| !role.is_for_training()));
-        Applied { record, shards, ..Applied::default() }
+        Applied { record, shards, exclusions, ..Applied::default() }
     }))
 }
 
@@ -96,20 +97,22 @@ fn apply<'a>(
     if covered.clone().next().is_none() {
         return Ok(None);
     }
-    let Some(FileList { role, required, counts }) =
+    let Some(FileList { role, required, counts, mut exclusions }) =
         fetch(corpus, source, kind, files)?.and_then(|it| parse(kind, &it))
     else {
         // Unrelated files have the other lists' names too.
         let is_damaged = kind == Sidecar::EnergonSplits;
         return Ok(Some(Applied { record, folder, is_damaged, ..Applied::default() }));
     };
-    let with_role = |file: &'a File| {
-        (file, role(&String::from_utf8_lossy(&[way_down, &file.path[folder.len()..]].concat())))
-    };
-    let roles = covered.map(with_role);
+    let listed_name =
+        |file: &File| String::from_utf8_lossy(&[way_down, &file.path[folder.len()..]].concat()).into_owned();
+    let excluded =
+        covered.clone().filter_map(|file| Some((file.path.clone(), exclusions.remove(&listed_name(file))?)));
+    let exclusions = excluded.collect();
+    let roles = covered.map(|file| (file, role(&listed_name(file))));
     // With none of its training files, it is the list of an earlier layout, or the user has chosen another part.
     if !roles.clone().any(|(_, role)| role.is_some_and(|role| !matches!(role, Role::HeldOut(_)))) {
-        return Ok(Some(Applied { record, folder, counts, ..Applied::default() }));
+        return Ok(Some(Applied { record, folder, counts, exclusions, ..Applied::default() }));
     }
     // No list claims to have all plain files, but one may hold some out.
     let is_judged = |(file, role): &(&File, Option<Role>)| {
@@ -122,6 +125,7 @@ fn apply<'a>(
         shards: roles.filter(is_judged).collect(),
         required,
         counts,
+        exclusions,
     }))
 }
 
@@ -172,8 +176,9 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
             ));
         }
         let unwanted = list.shards.iter().filter(|(file, role)| {
-            role.as_ref().map_or(!listed.contains(&file.path), |role| !role.is_for_training())
-                && !(corpus.is_decided)(&file.path)
+            role.as_ref().map_or(!listed.contains(&file.path), |role| {
+                !role.is_for_training() && *role != Role::Excluded
+            }) && !(corpus.is_decided)(&file.path)
         });
         let (_, role) = unwanted.clone().next()?;
         let shards = names(unwanted.filter(|(_, other)| other == role).map(|&(file, _)| file))?;
@@ -186,6 +191,20 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
         };
         Some(Doubt::new(kind, corpus.source.name(shards.as_bytes()), problem))
     })
+}
+
+/// A whole shard stays if the user has named it.
+pub fn exclusions(corpus: &Vetting, lists: &[Applied]) -> Exclusions {
+    let mut all = Exclusions::new();
+    for (path, excluded) in lists.iter().flat_map(|list| list.exclusions.clone()) {
+        match (all.get_mut(&path), excluded) {
+            (_, Excluded::All) if (corpus.is_decided)(&path) => {}
+            (Some(Excluded::All), _) => {}
+            (Some(Excluded::Stems(stems)), Excluded::Stems(more)) => stems.extend(more),
+            (_, excluded) => _ = all.insert(path, excluded),
+        }
+    }
+    all
 }
 
 pub fn counts(corpus: &Vetting, lists: &[Applied]) -> Counts {

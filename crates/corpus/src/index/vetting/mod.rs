@@ -1,6 +1,6 @@
 //! Holds a corpus to what it says of itself.
 //!
-//! Nothing here changes which files are samples. Each check passes, or returns a [`Doubt`] that a flag can settle.
+//! Each check passes, or returns a [`Doubt`] that a flag can settle. Only what a list excludes by name is left out unasked.
 
 mod copies;
 mod counts;
@@ -13,7 +13,10 @@ mod outer_lists;
 mod strays;
 mod token_indexes;
 
+use std::num::NonZeroU32;
+
 use counts::Counts;
+pub use counts::find_cut;
 pub use outer_lists::OuterLists;
 
 use crate::{
@@ -21,7 +24,7 @@ use crate::{
     doubt::Doubt,
     file_kind::FileKind,
     filter::Filter,
-    formats::{FormatError, Input},
+    formats::{Exclusions, FormatError, Input},
     progress::ProgressMeter,
     source::{File, Source},
 };
@@ -46,7 +49,10 @@ pub struct Vetting<'a> {
 pub struct Vetted {
     /// The first that was found.
     pub doubt: Option<Doubt>,
-    pub notice: Option<String>,
+    pub notices: Vec<String>,
+    pub exclusions: Exclusions,
+    /// What the token files say of their width, if `--token-bytes` is not given.
+    pub token_bytes: Option<NonZeroU32>,
     /// To be checked once the samples have been read.
     pub counts: Counts,
 }
@@ -56,10 +62,12 @@ impl Vetting<'_> {
     pub fn run(&self) -> Result<Vetted, CorpusError> {
         let (lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
         let (numbered, other_configs) = (numbering::read(self), listed_files::other_configs(self, &lists));
+        let token_type = token_indexes::stated_type(self, &indexes)?;
+        let token_bytes = token_type.and_then(|it| it.width());
         let checks: [&dyn Fn() -> Verdict; 9] = [
             &|| Ok(listed_files::find_unwanted(self, &lists)),
-            &|| Ok(token_indexes::find_contradicted(self, &indexes)),
-            &|| Ok(strays::find(self)),
+            &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
+            &|| strays::find(self),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
             &|| other_configs.find_repeated(self),
@@ -68,7 +76,14 @@ impl Vetting<'_> {
             &|| numbering::find_gap(self, &numbered),
         ];
         let doubt = checks.iter().find_map(|check| check().transpose()).transpose()?;
-        Ok(Vetted { doubt, notice: other_configs.notice(), counts: listed_files::counts(self, &lists) })
+        let of_tokens = token_type.map(|it| format!("the tokens are {it}, as their files say"));
+        Ok(Vetted {
+            doubt,
+            notices: other_configs.notice().into_iter().chain(of_tokens).collect(),
+            exclusions: listed_files::exclusions(self, &lists),
+            token_bytes,
+            counts: listed_files::counts(self, &lists),
+        })
     }
 
     fn kind(&self, path: &[u8]) -> FileKind {

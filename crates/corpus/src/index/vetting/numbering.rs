@@ -14,6 +14,7 @@ use crate::{
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, extension, file_name, folder_of, split_compression},
     filter::Filter,
+    index::records::under,
     key::printable,
     source::File,
 };
@@ -26,8 +27,10 @@ static WITH_TOTAL: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?s-u)^(?<prefix>.*?)(?<number>\d+)[-_]of[-_](?<total>\d+)(-[0-9a-f]{16})?(?<suffix>.*)$")
         .unwrap()
 });
-static WITHOUT_TOTAL: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"(?s-u)^(?<prefix>.*?)(?<number>\d+)(?<suffix>\D*)$").unwrap());
+static NUMBER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?-u)\d+").unwrap());
+/// A folder that is a shard, as in `shard_3/` and `local-shard_3_of_10/`.
+static SHARD_FOLDER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i-u)(shard|chunk)[-_.]?\d+([-_]of[-_]\d+)?$").unwrap());
 
 /// The parts of a numbered file's path.
 #[derive(Clone, Copy)]
@@ -42,27 +45,50 @@ pub struct Shard<'a> {
 }
 
 impl<'a> Shard<'a> {
-    fn of(file: &'a File) -> Option<Self> {
-        let name = file_name(split_compression(&file.path).0);
-        let parts = WITH_TOTAL.captures(name).or_else(|| WITHOUT_TOTAL.captures(name))?;
-        let part = |name| parts.name(name).map(|part| part.as_bytes());
-        let number = |name| str::from_utf8(part(name)?).ok()?.parse().ok().filter(|&it| it <= MAX_NUMBER);
+    /// `counter` says which of the numbers in a name with no total counts.
+    fn of(path: &'a [u8], counter: usize) -> Option<Self> {
+        let name = name_of(path);
+        let parse = |digits: &[u8]| str::from_utf8(digits).ok()?.parse().ok().filter(|&it| it <= MAX_NUMBER);
+        let (number, total, suffix) = match WITH_TOTAL.captures(name) {
+            Some(parts) => (parts.name("number")?, parse(&parts["total"]), parts.name("suffix")?.start()),
+            None => NUMBER.find_iter(name).nth(counter).map(|number| (number, None, number.end()))?,
+        };
         let shard = Self {
-            path: &file.path,
-            prefix: part("prefix")?,
-            number: number("number")?,
-            digits: part("number")?.len(),
-            total: number("total"),
-            suffix: part("suffix")?,
+            path,
+            prefix: &name[..number.start()],
+            number: parse(number.as_bytes())?,
+            digits: number.len(),
+            total,
+            suffix: &name[suffix..],
         };
         shard.total.is_none_or(|total| shard.number <= total && total > 0).then_some(shard)
     }
 
-    /// Whether its name says that the number counts shards, which it may then do with no padding.
+    /// Whether its name says that the number counts shards. That of `train_4k` is a size.
     fn is_called_a_shard(self) -> bool {
         static WORD: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(r"(?-u)(shard|chunk|train)[-_.]?$").unwrap());
-        WORD.is_match(self.prefix)
+            LazyLock::new(|| Regex::new(r"(?i-u)(shard|chunk|train|part|split|batch)s?[-_. ]?$").unwrap());
+        WORD.is_match(self.prefix) && !self.has_a_unit()
+    }
+
+    fn has_a_unit(self) -> bool {
+        self.suffix.first().is_some_and(u8::is_ascii_alphabetic)
+    }
+
+    /// All of its path but the numbers.
+    fn stem(&self) -> [&'a [u8]; 3] {
+        [folder_of(self.path), self.prefix, self.suffix]
+    }
+
+    fn is_padded(self) -> bool {
+        self.digits > self.number.to_string().len()
+    }
+
+    /// Whether its number is a year, a month or a day, of which any may have no data.
+    fn is_a_date(self) -> bool {
+        static DATE: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"(?-u)(^|\D)(19|20)\d\d([01]\d|([-_./]\d\d?){0,3})$").unwrap());
+        DATE.is_match(&self.path[..folder_of(self.path).len() + self.prefix.len() + self.digits])
     }
 
     /// The path of another shard of its set.
@@ -70,6 +96,34 @@ impl<'a> Shard<'a> {
         let (start, digits) = (folder_of(self.path).len() + self.prefix.len(), self.digits);
         [&self.path[..start], format!("{number:0digits$}").as_bytes(), &self.path[start + digits..]].concat()
     }
+}
+
+fn name_of(path: &[u8]) -> &[u8] {
+    file_name(split_compression(path).0)
+}
+
+/// Of the numbers in names that are otherwise alike, the last that varies counts: `shard-8.utf8.jsonl`.
+fn numbered<'a>(paths: impl Iterator<Item = &'a [u8]>) -> Vec<Shard<'a>> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for path in paths {
+        alike.entry(Vec::from_iter(NUMBER.split(name_of(path)))).or_default().push(path);
+    }
+    let shards = alike.into_values().flat_map(|paths| {
+        let numbers = |path| Vec::from_iter(NUMBER.find_iter(name_of(path)).map(|it| it.as_bytes()));
+        let first = numbers(paths[0]);
+        let varying = |path: &&'a [u8]| numbers(path).iter().zip(&first).rposition(|(a, b)| a != b);
+        let counter = paths.iter().filter_map(varying).max().unwrap_or(first.len().saturating_sub(1));
+        paths.into_iter().filter_map(move |path| Shard::of(path, counter))
+    });
+    shards.collect()
+}
+
+/// The folders that are shards, on the way to these files.
+fn shard_folders<'a>(paths: impl Iterator<Item = &'a [u8]>) -> BTreeSet<&'a [u8]> {
+    let folders = BTreeSet::from_iter(paths.map(folder_of));
+    let above =
+        |path: &'a [u8]| (0..path.len()).filter(move |&at| path[at] == b'/').map(move |at| &path[..at]);
+    folders.into_iter().flat_map(above).filter(|folder| SHARD_FOLDER.is_match(folder)).collect()
 }
 
 /// The files whose numbers are those of shards. One that is taken whole may be a shard all the same, as a TFRecord
@@ -82,19 +136,30 @@ pub fn read<'a>(corpus: &'a Vetting) -> Vec<Shard<'a>> {
         corpus.kind(&file.path) != FileKind::Whole
             || TAKEN_WHOLE.is_match(file_name(split_compression(&file.path).0))
     };
-    corpus.files.par_iter().filter(is_shard).filter_map(Shard::of).collect()
+    let files: Vec<_> = corpus.files.par_iter().filter(is_shard).map(|file| &file.path[..]).collect();
+    let mut shards = numbered(files.iter().copied().chain(shard_folders(files.iter().copied())));
+    let ratios = grouped(shards.iter().copied().filter(|it| it.total.is_some()), Shard::stem);
+    let ratios = BTreeSet::from_iter(ratios.filter(|set| are_ratios(set)).flatten().map(|it| it.path));
+    shards.retain(|shard| !ratios.contains(shard.path));
+    shards
+}
+
+/// Whether names are like `best_1_of_10` and `best_1_of_20`: each has a total of its own, and none looks like a shard's.
+fn are_ratios(set: &[Shard]) -> bool {
+    set.len() > 1
+        && BTreeSet::from_iter(set.iter().map(|shard| shard.total)).len() == set.len()
+        && !set.iter().any(|shard| shard.number == 0 || shard.is_padded() || shard.is_called_a_shard())
 }
 
 /// Finds the shards of two writes in one folder: they have different totals, or one number under two hashes.
 pub fn find_doubled(corpus: &Vetting, shards: &[Shard]) -> Option<Doubt> {
     let shards =
         shards.iter().copied().filter(|shard| shard.total.is_some() && !(corpus.is_decided)(shard.path));
-    let (first, second) =
-        grouped(shards, |it| (folder_of(it.path), it.prefix, it.suffix)).find_map(|set| {
-            let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
-            let mut pairs = set.windows(2).map(|pair| (pair[0], pair[1]));
-            pairs.find(|&(a, b)| a.total != b.total || (a.number == b.number && name(a) != name(b)))
-        })?;
+    let (first, second) = grouped(shards, Shard::stem).find_map(|set| {
+        let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
+        let mut pairs = set.windows(2).map(|pair| (pair[0], pair[1]));
+        pairs.find(|&(a, b)| a.total != b.total || (a.number == b.number && name(a) != name(b)))
+    })?;
     let problem = format!(
         "lies beside {}, which is of another set of shards, so samples may come twice",
         printable(file_name(second.path))
@@ -122,8 +187,13 @@ pub fn find_gap(corpus: &Vetting, shards: &[Shard]) -> Verdict {
 }
 
 fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Doubt> {
-    let shards = shards.iter().copied().chain(excluded.iter().filter_map(Shard::of));
-    let mut in_use = sets(shards).filter(|set| set.iter().any(|shard| corpus.file(shard.path).is_some()));
+    let excluded = || excluded.iter().map(|file| &file.path[..]);
+    let paths = shards.iter().map(|shard| shard.path).chain(excluded()).chain(shard_folders(excluded()));
+    let is_in_use = |shard: &Shard| {
+        corpus.file(shard.path).is_some() || !under(corpus.files, &[shard.path, b"/"].concat()).is_empty()
+    };
+    let shards = numbered(BTreeSet::from_iter(paths).into_iter());
+    let mut in_use = sets(shards.into_iter()).filter(|set| set.iter().any(is_in_use));
     in_use.find_map(|set| {
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));
         let is_missing =
@@ -142,9 +212,11 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
 /// One set may be spread over folders. If a number repeats, each folder has a set of its own.
 fn sets<'a>(shards: impl Iterator<Item = Shard<'a>>) -> impl Iterator<Item = Vec<Shard<'a>>> {
     let pattern = |shard: &Shard<'a>| match shard.total {
-        Some(_) => (shard.prefix, shard.total, 0, extension(shard.suffix)),
-        None if shard.is_called_a_shard() => (shard.prefix, None, 0, shard.suffix),
-        None => (shard.prefix, None, shard.digits, shard.suffix),
+        Some(_) => (shard.prefix, shard.total, extension(shard.suffix)),
+        // Without its ending, since `1.tgz` may lie between `0.tar` and `2.tar`.
+        None => {
+            (shard.prefix, None, shard.suffix.rsplitn(2, |&byte| byte == b'.').last().unwrap_or_default())
+        }
     };
     grouped(shards, pattern).flat_map(|alike| {
         let repeats = alike.windows(2).any(|pair| pair[0].number == pair[1].number);
@@ -158,12 +230,18 @@ fn possible_ranges(first: Shard, present: &BTreeSet<u32>) -> Vec<RangeInclusive<
         return vec![0..=total - 1, 1..=total];
     }
     let last = present.last().copied().unwrap_or_default();
-    // Months, years and speakers' ids do not start so, or are sparse.
-    let starts_a_count = matches!((first.number, first.digits), (0, 2..) | (1, 5..))
-        || (first.number == 0 && first.is_called_a_shard());
-    let is_a_counter = starts_a_count && (last - first.number) as usize <= 2 * present.len();
+    let neighbours = present.iter().filter(|&number| present.contains(&(number + 1))).count();
+    // Ids and offsets are sparse.
+    let is_dense = (last - first.number) as usize <= 2 * present.len();
+    let starts_a_count = first.number == 0 || (first.number == 1 && first.digits >= 5);
+    let is_a_counter = match first.is_called_a_shard() {
+        true => is_dense || neighbours > 0,
+        false => is_dense && (starts_a_count || 2 * neighbours + 1 >= present.len()),
+    };
     // Spark and Hive number their tasks, and one with no rows writes no file.
-    let may_skip = first.prefix.starts_with(b"part-") || folder_of(first.path).contains(&b'=');
+    let is_a_task =
+        (first.prefix.starts_with(b"part-") && first.digits >= 5) || folder_of(first.path).contains(&b'=');
+    let may_skip = is_a_task || first.is_a_date() || first.has_a_unit();
     Vec::from_iter((is_a_counter && !may_skip).then_some(first.number..=last))
 }
 

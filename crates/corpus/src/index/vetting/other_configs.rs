@@ -9,7 +9,7 @@ use super::{Verdict, Vetting, if_readable};
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    formats::{self, Context, Conversions, Encoding, InPlace, Partitioning},
+    formats::{self, Context, Conversions, Encoding, Exclusions, InPlace, Partitioning},
     key::printable,
     parallel::on_threads,
     source::File,
@@ -77,6 +77,8 @@ fn hashes(corpus: &Vetting, file: &File) -> Result<Vec<[u8; 32]>, CorpusError> {
         partitioning: &Partitioning::of([&file.path[..]].into_iter(), selection, encoding),
         listed: None,
         conversions: &Conversions::new(),
+        exclusions: &Exclusions::new(),
+        token_bytes: None,
         encoding,
         is_indexed: false,
     };

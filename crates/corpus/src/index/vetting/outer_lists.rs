@@ -8,9 +8,16 @@ use crate::{
     source::{File, Source},
 };
 
-const PATHS: [&str; 3] = [".nv-meta/split.yaml", ".nv-meta/split.json", "README.md"];
-/// Enough for `data/en/2024`. In a store, each level costs a request for each path.
-const MAX_LEVELS: usize = 3;
+const PATHS: [&str; 6] = [
+    ".nv-meta/split.yaml",
+    ".nv-meta/split.json",
+    "README.md",
+    "_info.json",
+    "validation_list.txt",
+    "testing_list.txt",
+];
+/// A small server drops connections beyond a backlog of five, and each then takes a second.
+const LOOKS_AT_ONCE: usize = 4;
 /// A larger file is not read into memory for its name alone.
 const MAX_BYTES: u64 = 64 << 20;
 
@@ -32,10 +39,10 @@ pub struct OuterLists {
 
 impl OuterLists {
     pub fn find(corpus: &dyn Source, selection: &Selection) -> Result<Self, CorpusError> {
-        let levels = usize::from(corpus.is_a_whole_folder())..=MAX_LEVELS;
-        let folders = Vec::from_iter(levels.map_while(|levels| corpus.folder_above(levels)));
+        let mut folders = corpus.enclosing_folders();
+        folders.retain(|(_, way_down)| !(way_down.is_empty() && corpus.is_a_whole_folder()));
         let places = folders.iter().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
-        let found = on_threads(corpus.useful_concurrency(), places, |((folder, way_down), path)| {
+        let found = on_threads(LOOKS_AT_ONCE, places, |((folder, way_down), path)| {
             Ok::<_, CorpusError>(folder.companion(path.as_bytes())?.map(|found| (found, way_down, path)))
         })?;
         let mut lists = Self::default();

@@ -1,25 +1,32 @@
 //! Finds plain files that would each be one sample, though the files beside them show that they are none.
 
-use super::Vetting;
+use super::{Verdict, Vetting, if_readable};
 use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, Sidecar, extension, file_name, is_container, is_litdata_chunk},
+    formats::Contents,
     index::{
         held_out::{is_training, names_a_split},
         records::under,
     },
+    parallel::on_threads,
     source::File,
 };
 
 /// Among more files than this, one named `train` may be about trains.
 const MAX_SPLIT_FILES: usize = 16;
 
-pub fn find(corpus: &Vetting) -> Option<Doubt> {
+/// One sample with so many records, in a corpus of a few files, is the dataset itself.
+const LEAST_RECORDS: u64 = 1000;
+
+pub fn find(corpus: &Vetting) -> Verdict {
     if corpus.selection.format != Format::Auto {
-        return None;
+        return Ok(None);
     }
-    find_chunks(corpus).or_else(|| find_whole_split(corpus))
+    find_chunks(corpus)
+        .or_else(|| find_whole_split(corpus))
+        .map_or_else(|| find_by_contents(corpus), |it| Ok(Some(it)))
 }
 
 fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
@@ -65,4 +72,44 @@ fn find_whole_split(corpus: &Vetting) -> Option<Doubt> {
     })?;
     let problem = "is named like a whole split of many samples, in a format that reshuffle does not read";
     Some(Doubt::new(DoubtKind::UnreadFormat, corpus.source.name(&split.path), problem))
+}
+
+/// Looks into the containers of a corpus that has too few files to be its samples.
+fn find_by_contents(corpus: &Vetting) -> Verdict {
+    if corpus.files.len() > MAX_SPLIT_FILES {
+        return Ok(None);
+    }
+    let is_a_note = |file: &&File| {
+        ["README", "LICENSE"].iter().any(|it| file_name(&file.path).starts_with(it.as_bytes()))
+    };
+    let files = Vec::from_iter(corpus.files.iter().filter(|file| !is_a_note(file)));
+    let may_hold_records = |file: &&File| {
+        is_one_sample(corpus, file)
+            && (is_container(&file.path) || matches!(extension(&file.path), b"json" | b"txt"))
+    };
+    let look_into = |file| if_readable(Contents::of(corpus.input(file))).map(|it| Some((file, it??)));
+    let candidates = files.iter().copied().filter(may_hold_records).collect();
+    let found = on_threads(corpus.source.useful_concurrency(), candidates, look_into)?;
+    let mut found = Vec::from_iter(found.into_iter().flatten());
+    found.sort_by_key(|(file, _)| &file.path);
+    // As in `images.npy` and `labels.npy`.
+    let has_labels =
+        |rows: u64| files.len() <= 4 && found.iter().any(|(_, it)| *it == Contents::Array(vec![rows]));
+    let is_alone = files.len() == 1;
+    Ok(found.iter().find_map(|(file, contents)| {
+        let problem = match contents {
+            Contents::Records(count) if *count >= LEAST_RECORDS || (is_alone && *count > 1) => {
+                format!("holds {count} records or more")
+            }
+            Contents::Lines(count @ LEAST_RECORDS..) if is_alone => format!("holds {count} lines or more"),
+            Contents::Array(shape) => match shape[..] {
+                [rows, _, ..] if rows > 1 && (is_alone || has_labels(rows)) => format!("holds {rows} rows"),
+                _ => return None,
+            },
+            Contents::Opaque if is_alone => "is all of the corpus".into(),
+            _ => return None,
+        };
+        let problem = format!("{problem}, in a format that reshuffle does not read, and would be one sample");
+        Some(Doubt::new(DoubtKind::UnreadFormat, corpus.source.name(&file.path), problem))
+    }))
 }

@@ -1,15 +1,22 @@
 //! Holds token files to the files beside them that give their type and length: Megatron's and fairseq's `.idx`,
 //! and datatrove's `.ds.metadata`.
 
+use std::num::NonZeroU32;
+
+use rustc_hash::FxHashMap;
+
 use super::{Vetting, if_readable};
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    file_kind::TOKEN_INDEXES,
-    formats::{Input, TokenIndex},
+    file_kind::{FileKind, TOKEN_INDEXES},
+    formats::{FormatError, Input, TokenHeader, TokenIndex, TokenType, no_width},
     parallel::on_threads,
     source::File,
 };
+
+/// NumPy reads no longer header than 10,000 bytes, and the others are shorter.
+const HEADER_BYTES: u64 = 16 << 10;
 
 /// An index, and the token file that it is named after.
 pub struct Pair {
@@ -63,8 +70,36 @@ pub fn read(corpus: &Vetting) -> Result<Vec<Pair>, CorpusError> {
     Ok(pairs)
 }
 
-pub fn find_contradicted(corpus: &Vetting, pairs: &[Pair]) -> Option<Doubt> {
-    let token_bytes = u64::from(corpus.selection.window?.token_bytes.get());
+/// Without `--token-bytes`, each file must give the type, by its index or its header, and all the same width.
+pub fn stated_type(corpus: &Vetting, pairs: &[Pair]) -> Result<Option<TokenType>, CorpusError> {
+    if corpus.selection.window.is_none_or(|window| window.token_bytes.is_some()) {
+        return Ok(None);
+    }
+    let by_index: FxHashMap<_, _> =
+        pairs.iter().filter_map(|pair| Some((&pair.tokens_path, pair.index.as_ref()?.token_type?))).collect();
+    let type_of = |file: &File| match by_index.get(&file.path) {
+        Some(&stated) => Ok(stated),
+        None => {
+            let start = corpus.input(file).read(0..file.stamp.bytes.min(HEADER_BYTES))?;
+            Ok(TokenHeader::parse(&start, file.stamp.bytes)?.ok_or_else(no_width)?.token_type)
+        }
+    };
+    let name = |file: &File| corpus.source.name(&file.path);
+    let mut types = on_threads(corpus.source.useful_concurrency(), corpus.files.iter().collect(), |file| {
+        type_of(file).map(|it| (file, it)).map_err(|it: FormatError| it.about(name(file), FileKind::Tokens))
+    })?;
+    types.sort_by_key(|(file, _)| &file.path);
+    let Some(&(first, stated)) = types.first() else { return Ok(None) };
+    let (file, problem) = match types.iter().find(|(_, it)| it.bytes != stated.bytes) {
+        Some(&(file, other)) => (file, format!("holds {other}, but {} holds {stated}", name(first))),
+        None if stated.width().is_none() => (first, format!("holds {stated}, and no tokens")),
+        None => return Ok(Some(stated)),
+    };
+    Err(CorpusError::unusable(name(file), problem, "leave it out with --exclude"))
+}
+
+pub fn find_contradicted(corpus: &Vetting, pairs: &[Pair], stated: Option<NonZeroU32>) -> Option<Doubt> {
+    let token_bytes = u64::from(corpus.selection.window?.token_bytes.or(stated)?.get());
     pairs.iter().find_map(|pair| {
         let (index_name, name) = (corpus.source.name(&pair.index_path), corpus.source.name(&pair.tokens_path));
         let Some(index) = &pair.index else {

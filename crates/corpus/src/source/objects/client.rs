@@ -14,7 +14,7 @@ use object_store::{
     BackoffConfig, ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     azure::{AzureConfigKey, MicrosoftAzureBuilder},
-    client::{HttpConnector, ReqwestConnector},
+    client::{HttpClient, HttpConnector, ReqwestConnector},
     gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
     http::HttpBuilder,
     list::PaginatedListStore,
@@ -55,6 +55,8 @@ pub struct Client {
     /// A web server has no listing by pages.
     pub pages: Option<Arc<dyn PaginatedListStore>>,
     pub raw_pages: RawPages,
+    /// Only for a web server.
+    pub without_retries: Option<Arc<dyn ObjectStore>>,
     /// Absent if the credentials are fixed, or are left to object_store.
     pub login: Option<Arc<dyn Login>>,
 }
@@ -66,7 +68,7 @@ impl Client {
         login: Option<Arc<dyn Login>>,
     ) -> Self {
         let store = Arc::new(store);
-        Self { objects: store.clone(), pages: Some(store), raw_pages, login }
+        Self { objects: store.clone(), pages: Some(store), raw_pages, without_retries: None, login }
     }
 }
 
@@ -102,7 +104,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder = GoogleCloudStorageBuilder::new().with_client_options(options).with_retry(retry);
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
-            let (builder, login) = with_google_login(builder);
+            let (builder, login) = with_google_login(builder)?;
             builder
                 .with_http_connector(Throttled(raw_pages.clone()))
                 .with_bucket_name(&url.bucket)
@@ -122,12 +124,20 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         }
         Store::Http | Store::Https => {
             let options = options.with_allow_http(url.store == Store::Http);
-            let builder =
-                HttpBuilder::new().with_url(url.base()).with_client_options(options).with_retry(retry);
-            builder
-                .with_http_connector(Throttled(CreateOnly::on_a_web_server(ReqwestConnector::default())))
-                .build()
-                .map(|store| Client { objects: Arc::new(store), pages: None, raw_pages, login: None })
+            let build = |retry| {
+                let builder = HttpBuilder::new().with_url(url.base()).with_client_options(options.clone());
+                let connector = Throttled(CreateOnly::on_a_web_server(ReqwestConnector::default()));
+                builder.with_retry(retry).with_http_connector(connector).build().map(Arc::new)
+            };
+            build(RetryConfig { max_retries: 0, ..retry.clone() }).and_then(|hasty| {
+                Ok(Client {
+                    objects: build(retry)?,
+                    pages: None,
+                    raw_pages,
+                    without_retries: Some(hasty),
+                    login: None,
+                })
+            })
         }
     };
     client.map_err(|error| without_values(&error))
@@ -139,6 +149,12 @@ fn is_on(switch: Option<String>) -> bool {
     switch.is_some_and(|text| !["0", "false", "off", "no", "n"].contains(&text.to_ascii_lowercase().as_str()))
 }
 
+/// The services of containers and instances speak plain HTTP.
+fn client_for_logins() -> Result<HttpClient, String> {
+    let http = Throttled(ReqwestConnector::default()).connect(&ClientOptions::new().with_allow_http(true));
+    http.map_err(|error| without_values(&error))
+}
+
 /// With keys in the environment, or for a public bucket, no profile has a say.
 fn with_amazon_login(mut builder: AmazonS3Builder) -> Result<WithLogin<AmazonS3Builder>, String> {
     use AmazonS3ConfigKey::{
@@ -148,10 +164,11 @@ fn with_amazon_login(mut builder: AmazonS3Builder) -> Result<WithLogin<AmazonS3B
     if setting(AccessKeyId).or(setting(SecretAccessKey)).is_some() || is_on(setting(SkipSignature)) {
         return Ok((builder, None));
     }
-    // The services of containers and instances speak plain HTTP.
-    let http = Throttled(ReqwestConnector::default()).connect(&ClientOptions::new().with_allow_http(true));
-    let http = http.map_err(|error| without_values(&error))?;
-    let login = Arc::new(block_on(AmazonLogin::new(http, setting(Region), setting(MetadataEndpoint))));
+    let login = Arc::new(block_on(AmazonLogin::new(
+        client_for_logins()?,
+        setting(Region),
+        setting(MetadataEndpoint),
+    )));
     if setting(Endpoint).or(setting(S3Endpoint)).is_none()
         && let Some(url) = block_on(login.endpoint())
     {
@@ -164,20 +181,22 @@ fn with_amazon_login(mut builder: AmazonS3Builder) -> Result<WithLogin<AmazonS3B
 }
 
 /// object_store has variables of its own for an account, which come first.
-fn with_google_login(builder: GoogleCloudStorageBuilder) -> WithLogin<GoogleCloudStorageBuilder> {
+fn with_google_login(
+    builder: GoogleCloudStorageBuilder,
+) -> Result<WithLogin<GoogleCloudStorageBuilder>, String> {
     use GoogleConfigKey::{BearerToken, ServiceAccount, ServiceAccountKey};
     if [BearerToken, ServiceAccount, ServiceAccountKey]
         .iter()
         .any(|key| builder.get_config_value(key).is_some())
     {
-        return (builder, None);
+        return Ok((builder, None));
     }
     if is_on(builder.get_config_value(&GoogleConfigKey::SkipSignature)) {
         // object_store would still look for a token before it writes.
-        return (builder.with_bearer_token(""), None);
+        return Ok((builder.with_bearer_token(""), None));
     }
-    let login = Arc::new(GoogleLogin::default());
-    (builder.with_credentials(login.clone()), Some(login))
+    let login = Arc::new(GoogleLogin::new(client_for_logins()?));
+    Ok((builder.with_credentials(login.clone()), Some(login)))
 }
 
 /// The settings in the variables that start with `prefix`, and `options` as their endpoint needs them.

@@ -1,6 +1,9 @@
 //! Lists objects and reads ranges of them, the same way in every kind of store.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
@@ -19,7 +22,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
-    file_kind::{FileKind, Sidecar, is_folder_marker},
+    file_kind::{Sidecar, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -32,6 +35,7 @@ const LARGE_READS: usize = 32;
 const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
+const FAILURES_OF_AN_ABSENT_FILE: u32 = 4;
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
 
@@ -50,6 +54,8 @@ pub struct Objects {
     root: String,
     /// The files, sorted, if the corpus is those and not all of `root`.
     only: Option<Arc<[String]>>,
+    /// One that the store has been seen to serve.
+    known_object: Arc<OnceLock<Path>>,
 }
 
 impl Objects {
@@ -74,6 +80,7 @@ impl Objects {
             url: url.base(),
             root,
             only: only.map(Arc::from),
+            known_object: Arc::default(),
         })
     }
 
@@ -111,10 +118,33 @@ impl Objects {
         let options = GetOptions { head: true, ..Default::default() };
         match self.retrier.ask(|| self.client.objects.get_opts(&object, options.clone())).await {
             Ok(reply) if markers::are_of_a_folder(&reply.attributes) => Ok(None),
-            Ok(reply) => Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta) })),
+            Ok(reply) => {
+                self.known_object.get_or_init(|| object.clone());
+                Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta) }))
+            }
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
         }
+    }
+
+    /// For a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not be
+    /// waited out. So a file counts as absent if it fails again and again while a known one is served.
+    async fn look_for(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
+        let (Some(client), Some(known)) = (&self.client.without_retries, self.known_object.get()) else {
+            return self.head(path).await;
+        };
+        let (object, mut failures) = (self.object(path)?, 0);
+        while failures < FAILURES_OF_AN_ABSENT_FILE {
+            match client.head(&object).await.map_err(Failure::from) {
+                Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
+                Err(Failure { status: Some(429), .. }) => return self.head(path).await,
+                Err(failure) if failure.is_outage() => failures += 1,
+                Err(_) => return Ok(None),
+            }
+            let served = self.retrier.ask(|| self.client.objects.head(known)).await;
+            served.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
+        }
+        Ok(None)
     }
 
     async fn report(
@@ -370,17 +400,13 @@ impl Source for Objects {
         Ok(None)
     }
 
-    fn folder_above(&self, levels: usize) -> Option<(Box<dyn Source>, Vec<u8>)> {
-        // A web server may answer a path that it lacks as in an outage, which would be waited out for ever. It is asked
-        // only beside a range of tar shards, where Energon's held-out ones are named like the rest.
-        let is_beside_tars = levels == 0
-            && matches!(self.only.as_deref(), Some([first, _, ..]) if FileKind::by_name(first.as_bytes()).is_shard());
-        if self.store.is_web() && !is_beside_tars {
-            return None;
-        }
-        let folders = Vec::from_iter(self.root.split_inclusive('/'));
-        let (root, way_down) = folders.split_at(folders.len().checked_sub(levels)?);
-        Some((Box::new(Self { root: root.concat(), only: None, ..self.clone() }), way_down.concat().into()))
+    fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {
+        let starts = [0].into_iter().chain(self.root.match_indices('/').map(|(slash, _)| slash + 1));
+        let with_source = |(root, way_down): (&str, &str)| {
+            let folder = Self { root: root.into(), only: None, ..self.clone() };
+            (Box::new(folder) as Box<dyn Source>, way_down.into())
+        };
+        starts.map(|at| with_source(self.root.split_at(at))).collect()
     }
 
     fn is_a_whole_folder(&self) -> bool {
@@ -389,7 +415,7 @@ impl Source for Objects {
 
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
         let source = Self { only: Some([String::from_utf8_lossy(path).into_owned()].into()), ..self.clone() };
-        match block_on(source.head(path)) {
+        match block_on(source.look_for(path)) {
             Ok(Some(file)) => Ok(Some((Box::new(source), file))),
             Err(error) if error.is_transient() => Err(error),
             _ => Ok(None),

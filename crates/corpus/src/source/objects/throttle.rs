@@ -75,7 +75,7 @@ impl Pacing {
 }
 
 /// The pause that a reply asks for, in seconds or until a date. A date goes by the server's clock, if it gives that.
-fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let text = |name| headers.get(name)?.to_str().ok().map(str::trim);
     let date = |name| httpdate::parse_http_date(text(name)?).ok();
     let seconds =

@@ -2,7 +2,6 @@
 //! machine's own. The library renews them in the background.
 
 use std::{
-    error::Error,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -13,17 +12,25 @@ use google_cloud_auth::{
     credentials::{AccessTokenCredentials, Builder},
     errors::CredentialsError,
 };
-use object_store::{CredentialProvider, gcp::GcpCredential};
+use object_store::{CredentialProvider, client::HttpClient, gcp::GcpCredential};
 
-use super::{ANSWER_WITHIN, Login, LoginError};
+use super::{
+    ANSWER_WITHIN, Login, LoginError,
+    google_pause::{Pause, causes, reply_in},
+};
 use crate::source::objects::redact::without_values;
 
 const SCOPE: &str = "https://www.googleapis.com/auth/cloud-platform";
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reads nothing until a request needs a token.
-#[derive(Debug, Default)]
-pub struct GoogleLogin(Mutex<Option<Held>>);
+#[derive(Debug)]
+pub struct GoogleLogin {
+    held: Mutex<Option<Held>>,
+    /// Locked while a token is asked for.
+    pause: tokio::sync::Mutex<Option<Pause>>,
+    http: HttpClient,
+}
 
 #[derive(Clone, Debug)]
 struct Held {
@@ -32,8 +39,12 @@ struct Held {
 }
 
 impl GoogleLogin {
+    pub fn new(http: HttpClient) -> Self {
+        Self { held: None.into(), pause: None.into(), http }
+    }
+
     fn held(&self) -> Result<Held, LoginError> {
-        let mut held = self.0.lock().unwrap();
+        let mut held = self.held.lock().unwrap();
         if let Some(held) = &*held {
             return Ok(held.clone());
         }
@@ -48,15 +59,28 @@ impl CredentialProvider for GoogleLogin {
     type Credential = GcpCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<GcpCredential>> {
+        let deadline = tokio::time::Instant::now() + ANSWER_WITHIN;
+        let mut pause = self.pause.lock().await;
+        if let Some(pause) = pause.as_mut()
+            && !pause.is_over(&self.http).await
+        {
+            return Err(LoginError::Status(pause.status).into());
+        }
         let Held { account, loaded_at } = self.held()?;
-        let error = match tokio::time::timeout(ANSWER_WITHIN, account.access_token()).await {
+        let outcome = tokio::time::timeout_at(deadline, account.access_token()).await;
+        *pause = outcome.as_ref().ok().and_then(|it| Pause::after(it.as_ref().err()?, pause.as_ref()));
+        if let Some(pause) = &*pause {
+            *self.held.lock().unwrap() = None;
+            return Err(LoginError::Status(pause.status).into());
+        }
+        let error = match outcome {
             Ok(Ok(token)) => return Ok(GcpCredential { bearer: token.token }.into()),
             Ok(Err(error)) if error.is_transient() => return Err(no_token(&error).into()),
             Ok(Err(error)) => no_token(&error),
             Err(_) => LoginError::NoAnswer,
         };
         // The library has given up for good, but somebody may mend the file.
-        self.0
+        self.held
             .lock()
             .unwrap()
             .take_if(|held| held.loaded_at == loaded_at && loaded_at.elapsed() >= MIN_INTERVAL);
@@ -67,7 +91,7 @@ impl CredentialProvider for GoogleLogin {
 #[async_trait]
 impl Login for GoogleLogin {
     async fn forget_if_older(&self, than: Instant) {
-        self.0.lock().unwrap().take_if(|held| held.loaded_at < than);
+        self.held.lock().unwrap().take_if(|held| held.loaded_at < than);
     }
 }
 
@@ -82,9 +106,11 @@ fn bad_file(error: build_errors::Error) -> LoginError {
 }
 
 fn no_token(error: &CredentialsError) -> LoginError {
-    let chain = || std::iter::successors(Some(error as &dyn Error), |&it| it.source());
-    let Some(request) = chain().find_map(|it| it.downcast_ref::<reqwest::Error>()) else {
-        let cause = chain().find_map(|it| it.downcast_ref::<std::io::Error>()).map(|it| format!(": {it}"));
+    if let Some(status) = reply_in(error).and_then(|it| it.http_status_code()?.try_into().ok()) {
+        return LoginError::Status(status);
+    }
+    let Some(request) = causes::<reqwest::Error>(error).next() else {
+        let cause = causes::<std::io::Error>(error).next().map(|it| format!(": {it}"));
         return LoginError::BadSettings(format!(
             "the account's key or credential_source gives no token{}",
             cause.unwrap_or_default()

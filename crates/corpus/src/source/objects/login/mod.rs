@@ -3,6 +3,7 @@
 mod amazon;
 mod amazon_http;
 mod google;
+mod google_pause;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,81 @@
+//! Looks into a table, an array or an archive that would be one sample, to count the records in it.
+
+use std::io::{BufRead, Read};
+
+use serde::de::IgnoredAny;
+
+use super::{
+    error::FormatError,
+    input::Input,
+    token_header::{NPY_MAGIC, npy_shape},
+};
+use crate::file_kind::{extension, is_container, split_compression};
+
+/// So much of a text is looked at. It holds thousands of ordinary records.
+const TEXT_BYTES: u64 = 16 << 20;
+/// Enough for the header of an `.npy`, and for the last record of a `.zip`.
+const EDGE_BYTES: u64 = 4 << 10;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Contents {
+    /// At least so many rows of a table with text, objects of a JSON array, or files of an archive.
+    Records(u64),
+    /// At least so many lines of prose or of numbers, which may well be one sample.
+    Lines(u64),
+    /// An array of this shape.
+    Array(Vec<u64>),
+    /// A container whose records only its own library can count.
+    Opaque,
+}
+
+impl Contents {
+    /// `None` for a file that is no container.
+    pub fn of(input: Input) -> Result<Option<Self>, FormatError> {
+        let path = &input.file.path[..];
+        let start = input.read(0..input.size().min(EDGE_BYTES))?;
+        let text = || input.decompressed().map(|it| it.take(TEXT_BYTES));
+        Ok(match (extension(split_compression(path).0), &start[..]) {
+            (_, start) if start.starts_with(NPY_MAGIC) => {
+                npy_shape(&String::from_utf8_lossy(start).replace(' ', "")).map(Self::Array)
+            }
+            (_, [b'P', b'K', 3, 4, ..]) if extension(path) == b"zip" => Some(files_in_zip(input)?),
+            (b"csv" | b"tsv", _) => Some(table(text()?)?),
+            (b"json", _) => objects_in_array(text()?)?.map(Self::Records),
+            (b"txt", _) => Some(Self::Lines(text()?.split(b'\n').map_while(Result::ok).count() as u64)),
+            _ => is_container(path).then_some(Self::Opaque),
+        })
+    }
+}
+
+/// By the count in its last record, which stops at 65,535.
+fn files_in_zip(input: Input) -> Result<Contents, FormatError> {
+    let end = input.read_before(input.size(), input.size().min(EDGE_BYTES))?;
+    let record = end.windows(12).rfind(|record| record.starts_with(b"PK\x05\x06"));
+    Ok(record.map_or(Contents::Opaque, |it| Contents::Records(u16::from_le_bytes([it[10], it[11]]).into())))
+}
+
+/// A table of numbers and times may be one recording. One with words in its rows is not.
+fn table(text: impl BufRead) -> Result<Contents, FormatError> {
+    let (mut rows, mut with_words) = (0, 0);
+    for line in text.split(b'\n').skip(1) {
+        rows += 1;
+        with_words +=
+            u64::from(line?.windows(4).any(|it| it.iter().all(|it| it.is_ascii_alphabetic() || *it > 127)));
+    }
+    Ok(if 2 * with_words > rows { Contents::Records(rows) } else { Contents::Lines(rows) })
+}
+
+/// `None` unless the text is an array that starts with an object.
+fn objects_in_array(mut text: impl Read) -> Result<Option<u64>, FormatError> {
+    let mut bytes = Vec::new();
+    text.read_to_end(&mut bytes)?;
+    let (mut rest, mut objects) = (bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&bytes), 0);
+    while let Some(item) = rest.trim_ascii_start().strip_prefix(if objects == 0 { b"[" } else { b"," }) {
+        let mut values = serde_json::Deserializer::from_slice(item).into_iter::<IgnoredAny>();
+        if !item.trim_ascii_start().starts_with(b"{") || !values.next().is_some_and(|value| value.is_ok()) {
+            break;
+        }
+        (rest, objects) = (&item[values.byte_offset()..], objects + 1);
+    }
+    Ok((objects > 0).then_some(objects))
+}
