@@ -72,7 +72,7 @@ fn objects_in_array(mut text: impl Read) -> Result<Option<u64>, FormatError> {
     let (mut rest, mut objects) = (bytes.strip_prefix(b"\xef\xbb\xbf").unwrap_or(&bytes), 0);
     while let Some(item) = rest.trim_ascii_start().strip_prefix(if objects == 0 { b"[" } else { b"," }) {
         let mut values = serde_json::Deserializer::from_slice(item).into_iter::<IgnoredAny>();
-        if !item.trim_ascii_start().starts_with(b"{") || !values.next().is_some_and(|value| value.is_ok()) {
+        if !item.trim_ascii_start().starts_with(b"{") || values.next().is_none_or(|value| value.is_err()) {
             break;
         }
         (rest, objects) = (&item[values.byte_offset()..], objects + 1);
